@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -41,6 +42,8 @@ type memoryStore struct {
 	counter uint64
 	records map[string]maskstore.Record
 }
+
+func (*memoryStore) UsesBallots() bool { return true }
 
 func (s *memoryStore) begin(ctx context.Context, key string) error {
 	if err := maskstore.ValidateKey(key); err != nil || s.intercept == nil {
@@ -186,13 +189,16 @@ func (f *fixture) getReservedBytes(class limits.Class) int {
 	return reservedBytes
 }
 
-// newRequest returns a request with the valid token. headers are name-value pairs, which may replace it.
+// newRequest returns a request with the valid token and a new ID. headers are name-value pairs, which may replace both.
 func newRequest(method, target string, body io.Reader, headers ...string) *http.Request {
 	request := httptest.NewRequest(method, target, body)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Add(headers[index], headers[index+1])
 	}
 	request.Header.Add("Authorization", "Bearer "+testToken)
+	if request.Header[idempotencyKeyHeader] == nil && request.Header[requestIDHeader] == nil {
+		request.Header.Set(idempotencyKeyHeader, rand.Text())
+	}
 	return request
 }
 

@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 const (
@@ -107,6 +108,9 @@ func (h *handler) routeRecord(c *call, key string) *problem {
 		return refusal
 	}
 	if c.request.Method != http.MethodGet && c.request.Method != http.MethodHead {
+		if err := records.ValidateWritableKey(key); err != nil {
+			return convertError(err)
+		}
 		if c.requestID, refusal = parseRequestID(c.request.Header); refusal != nil {
 			return refusal
 		}

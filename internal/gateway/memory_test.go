@@ -65,7 +65,8 @@ func (l *pipeListener) openConnection(text string) net.Conn {
 }
 
 func formatRequest(method, path string, contentLength int, body string) string {
-	return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", method, path, testToken, contentLength, body)
+	return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nIdempotency-Key: 1\r\nContent-Length: %d\r\n\r\n%s",
+		method, path, testToken, contentLength, body)
 }
 
 func formatBatchRequest(key string, keyCount int) string {

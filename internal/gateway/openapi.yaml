@@ -27,10 +27,6 @@ paths:
         in: header
         description: Proceed only if the record has none of these ETags, or is absent for *. See RFC 9110.
         schema: {type: string, minLength: 1}
-      - name: Maskstore-Request-Id
-        in: header
-        description: A unique text, such as a UUID, for a PUT, a DELETE or a PATCH with an ETag. If a copy of the request has taken effect, another gets 204 and writes nothing.
-        schema: {type: string}
       - name: Maskstore-Key
         in: header
         description: The percent-encoded key again. If a proxy has changed the key in the path, the request gets 400.
@@ -77,6 +73,7 @@ paths:
       operationId: putRecord
       summary: Write a record
       parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
         - name: Maskstore-Allow-Empty
           in: header
           description: Must be true if the body is empty.
@@ -89,6 +86,7 @@ paths:
       responses:
         "204": {$ref: "#/components/responses/Written"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "428": {$ref: "#/components/responses/RequestIDRequired"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Problem"}
@@ -98,6 +96,8 @@ paths:
       description: |
         Concurrent patches are all applied, each at most once. An operation that removes, moves or overwrites
         anything at or below an array element must follow a test of that element. The ETag is the first version that includes the patch.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         description: An RFC 6902 JSON Patch of up to 4 MiB.
@@ -119,15 +119,19 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/PatchConflict"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "428": {$ref: "#/components/responses/RequestIDRequired"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteRecord
       summary: Delete a record, whether or not it exists
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "204": {$ref: "#/components/responses/Written"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "428": {$ref: "#/components/responses/RequestIDRequired"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Problem"}
@@ -176,13 +180,22 @@ paths:
 components:
   securitySchemes:
     bearerToken: {type: http, scheme: bearer}
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: |
+        A text that is unique to this edit, such as a UUID. Of the requests with the same text, key, method, conditions
+        and body, at most one takes effect, and the others get its result. Maskstore-Request-Id is another name for this header.
+      schema: {type: string, minLength: 1}
   headers:
     ETag:
       description: The record's version, in double quotes.
       schema: {type: string}
   responses:
     Written:
-      description: A write quorum has stored the write durably.
+      description: A write quorum has stored the write durably. The ETag is "replaced" if a later write has already replaced it.
       headers:
         ETag: {$ref: "#/components/headers/ETag"}
     NotFound:
@@ -205,11 +218,14 @@ components:
     PreconditionFailed:
       description: A condition is false. A write had no effect, and never will.
       content: *problem
+    RequestIDRequired:
+      description: The write has no Idempotency-Key, and had no effect.
+      content: *problem
     Unavailable:
       description: No decision. A write had no effect. It is safe to retry.
       content: *problem
     OutcomeUnknown:
-      description: The write was not acknowledged, but it may take effect, now or later.
+      description: The write was not acknowledged, but it may take effect, now or later. Repeat it with the same Idempotency-Key.
       content: *problem
     Problem:
       description: Any other error.
@@ -234,6 +250,7 @@ components:
         - value_too_large
         - unsupported_encoding
         - unsupported_media_type
+        - request_id_required
         - internal_error
         - conditional_write_unsupported
         - unavailable

@@ -58,6 +58,7 @@ type storeCall func(ctx context.Context, timeout time.Duration, limit *records.M
 
 // runOperation is the only path from a request to the store. It calls the store once, unless memory runs out when the
 // record's size becomes known. The operation then waits outside the store and outside its timeout, and starts again.
+// That is safe for a write too, because every write has a request ID.
 // currentBytes is the expected size of the record's value. The caller releases the reservation of memory.
 func (h *handler) runOperation(c *call, memory operationMemory, currentBytes int, callStore storeCall) error {
 	timeout := h.timeout
@@ -79,8 +80,7 @@ func (h *handler) runOperation(c *call, memory operationMemory, currentBytes int
 		if errors.Is(err, maskstore.ErrOutcomeUnknown) {
 			unknownOutcome = err
 		}
-		isRepeatable := unknownOutcome == nil || c.requestID != ""
-		if limit.RefusedBytes == 0 || !isRepeatable {
+		if limit.RefusedBytes == 0 {
 			return cmp.Or(unknownOutcome, err)
 		}
 		timeout -= time.Since(startedAt)

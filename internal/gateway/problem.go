@@ -37,6 +37,7 @@ var (
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
 	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
 	problemUnsupportedMediaType = newProblem(http.StatusUnsupportedMediaType, "unsupported_media_type")
+	problemRequestIDRequired    = newProblem(http.StatusPreconditionRequired, "request_id_required")
 	problemInternal             = newProblem(http.StatusInternalServerError, "internal_error")
 	problemUnsupportedCondition = newProblem(http.StatusNotImplemented, "conditional_write_unsupported")
 	problemUnavailable          = newProblem(http.StatusServiceUnavailable, "unavailable")

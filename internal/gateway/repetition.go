@@ -19,19 +19,26 @@ const (
 // the other, only the caller's stays the same in the caller's repetitions, so two IDs are refused.
 func parseRequestID(header http.Header) (requestID string, refusal *problem) {
 	for _, value := range slices.Concat(header.Values(idempotencyKeyHeader), header.Values(requestIDHeader)) {
-		if value == "" || value == `""` || value == requestID {
+		if removeQuotes(value) == "" {
 			continue
 		}
-		if requestID != "" {
+		// The draft standard of Idempotency-Key quotes the ID, so a caller may send one ID in both forms.
+		if requestID != "" && removeQuotes(requestID) != removeQuotes(value) {
 			return "", problemInvalidRequest.withDetail("%s and %s have the values %q and %q, expected one request ID",
 				idempotencyKeyHeader, requestIDHeader, requestID, value)
 		}
 		requestID = value
 	}
+	if requestID == "" {
+		return "", problemRequestIDRequired.withDetail("a write needs a request ID, so that a repetition by a proxy or a library "+
+			"takes effect only once; send the header %s: UUID, with a new UUID for each edit", idempotencyKeyHeader)
+	}
 	return requestID, nil
 }
 
+func removeQuotes(text string) string { return strings.Trim(text, `"`) }
+
 // ParseETag returns the version in the ETag of a record or of its absence. The quotes are optional.
 func ParseETag(eTag string) (maskstore.Version, error) {
-	return maskstore.ParseVersion(strings.TrimPrefix(strings.Trim(eTag, `"`), AbsencePrefix))
+	return maskstore.ParseVersion(strings.TrimPrefix(removeQuotes(eTag), AbsencePrefix))
 }

@@ -13,6 +13,7 @@ type recordStore interface {
 	// Get is maskstore.Client.Get within limit.
 	Get(ctx context.Context, key string, limit *records.MemoryLimit) (maskstore.Record, error)
 	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
+	UsesBallots() bool
 }
 
 // clientStore is the recordStore of a client. Its calls have options that the public API lacks.

@@ -25,24 +25,21 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 		h.observeOperation(entry, startedAt, failure)
 		return maskstore.Version{}, failure
 	}
-	execute := h.executeWrite
-	if w.operation == operationPatch {
-		execute = h.executePatch
-	}
-	version, failure := execute(c, w)
+	version, failure := h.executeWrite(c, w)
 	h.auditLog.AppendOutcome(c.getConnectionContext(), addResult(entry, version, failure))
 	h.observeOperation(entry, startedAt, failure)
 	return version, failure
 }
 
-func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, failure *problem) {
-	if c.requestID != "" && (c.conditions.isEmpty() || c.conditions.requiresOnlyExistence()) {
-		// If the wait counted toward the timeout, each write could start too late to finish, and delay the next one as long.
-		release, refusal := h.writeQueues.acquireTurn(c, w, h.timeout/2)
-		if refusal != nil {
-			return version, refusal
-		}
-		defer release()
+func (h *handler) executeWrite(c *call, w write) (maskstore.Version, *problem) {
+	// If the wait counted toward the timeout, each write could start too late to finish, and delay the next one as long.
+	release, refusal := h.writeQueues.admitWrite(c, w, h.getQueueWeight(c, w), h.timeout/2)
+	if refusal != nil {
+		return maskstore.Version{}, refusal
+	}
+	defer release()
+	if w.operation == operationPatch {
+		return h.executePatch(c, w)
 	}
 	return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimateReplacement(currentBytes, len(w.value)) })
 }

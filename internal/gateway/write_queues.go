@@ -9,8 +9,12 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// writeQueues admits one write at a time for each writeQueueKey. The cluster would serialize these writes
-// anyway, and one that waits here holds no operation and no part of the write budget.
+// queueCapacityBytes is the memory that the running writes of one writeQueueKey may reserve at their start.
+// It fits 128 writes without a body, and is half of what small operations are guaranteed.
+const queueCapacityBytes = 16 << 20
+
+// writeQueues bounds the running writes of each record, so that a hot record leaves memory for the others.
+// The cluster takes them in batches anyway, and a write that waits here has reserved no memory for its operation.
 type writeQueues struct {
 	mutex  sync.Mutex
 	queues map[writeQueueKey]*writeQueue
@@ -18,27 +22,36 @@ type writeQueues struct {
 
 type writeQueueKey struct {
 	recordKey string
-	isLarge   bool // A large write may wait for memory in its turn, which must delay no small one.
+	isLarge   bool // A large write may wait for memory after its admission, which must delay no small one.
 }
 
 type writeQueue struct {
-	turn        *semaphore.Weighted
+	capacity    *semaphore.Weighted
 	memberCount int // guarded by writeQueues.mutex
 }
 
-// acquireTurn waits for the earlier writes in the queue of w, for at most timeout, and only while c is connected.
-func (q *writeQueues) acquireTurn(c *call, w write, timeout time.Duration) (release func(), refusal *problem) {
+// getQueueWeight returns the part of queueCapacityBytes that w takes.
+func (h *handler) getQueueWeight(c *call, w write) int64 {
+	replacesAnyVersion := w.operation != operationPatch && (c.conditions.isEmpty() || c.conditions.requiresOnlyExistence())
+	if replacesAnyVersion && !h.store.UsesBallots() {
+		return queueCapacityBytes // Without ballots the cluster does not batch such writes, and concurrent ones delay each other.
+	}
+	return int64(min(estimateReplacement(0, len(w.value)).Bytes, queueCapacityBytes))
+}
+
+// admitWrite waits until the queue of w has room for weight, for at most timeout, and only while c is connected.
+func (q *writeQueues) admitWrite(c *call, w write, weight int64, timeout time.Duration) (release func(), refusal *problem) {
 	key := writeQueueKey{w.key, len(w.value) > maxSmallBytes}
 	queue := q.joinQueue(key)
 	ctx, cancel := context.WithTimeout(c.request.Context(), timeout)
 	defer cancel()
-	if queue.turn.Acquire(ctx, 1) != nil {
+	if queue.capacity.Acquire(ctx, weight) != nil {
 		q.leaveQueue(key)
 		return nil, cmp.Or(convertError(c.checkConnection()),
-			problemOverloaded.withDetail("waited %v for the record's earlier writes with %s", timeout, requestIDHeader))
+			problemOverloaded.withDetail("waited %v for the record's earlier writes", timeout))
 	}
 	return func() {
-		queue.turn.Release(1)
+		queue.capacity.Release(weight)
 		q.leaveQueue(key)
 	}, nil
 }
@@ -48,7 +61,7 @@ func (q *writeQueues) joinQueue(key writeQueueKey) *writeQueue {
 	defer q.mutex.Unlock()
 	queue := q.queues[key]
 	if queue == nil {
-		queue = &writeQueue{turn: semaphore.NewWeighted(1)}
+		queue = &writeQueue{capacity: semaphore.NewWeighted(queueCapacityBytes)}
 		q.queues[key] = queue
 	}
 	queue.memberCount++

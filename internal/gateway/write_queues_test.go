@@ -17,7 +17,6 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/gateway/limits"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -31,6 +30,8 @@ type serialStore struct {
 	turn          *semaphore.Weighted
 	writeDuration time.Duration
 }
+
+func (serialStore) UsesBallots() bool { return false }
 
 func (s serialStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
 	if request.Key == "key" {
@@ -214,12 +215,42 @@ func TestFiveSmallWritesOfALargeRecordNeedNoMemory(t *testing.T) {
 	requireSmallWritesNeedNoMemory(t, 5)
 }
 
+// runWithBatchingStore runs test on a store that takes any number of writes of the record "key" in one turn.
+func runWithBatchingStore(t *testing.T, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.handler.timeout = 10 * time.Second
+		f.store.intercept = func(_ context.Context, key string) error {
+			if key == "key" {
+				time.Sleep(turnDuration)
+			}
+			return nil
+		}
+		test(t, f)
+	})
+}
+
 func TestHotRecordAcceptsEveryPutWithARequestID(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway5-1", `\d+ PUTs succeeded, expected 100`, func(t *testing.T) {
-		runWithSerialStore(t, func(t *testing.T, f *fixture) {
-			if successCount := f.startPuts(100, 100*time.Millisecond, "value")(); successCount != 100 {
-				t.Errorf("%d PUTs succeeded, expected 100", successCount)
+	runWithBatchingStore(t, func(t *testing.T, f *fixture) {
+		if successCount := f.startPuts(100, 100*time.Millisecond, "value")(); successCount != 100 {
+			t.Errorf("%d PUTs succeeded, expected 100", successCount)
+		}
+		startedAt := time.Now()
+		if successCount := f.startPuts(200, 0, largeValue[:2000])(); successCount != 200 || time.Since(startedAt) > 2*turnDuration {
+			t.Errorf("%d PUTs of a burst succeeded in %v, expected 200 in two turns", successCount, time.Since(startedAt))
+		}
+	})
+}
+
+func TestHotRecordLeavesMemoryForOtherRecords(t *testing.T) {
+	for _, value := range []string{"small", mediumValue} {
+		runWithBatchingStore(t, func(t *testing.T, f *fixture) {
+			defer f.startPuts(f.countFittingReads()+50, 0, value)()
+			startedAt := time.Now()
+			f.putRecord("other", value)
+			if duration := time.Since(startedAt); duration > 0 {
+				t.Errorf("a PUT of %d bytes waited %v for those of another record, expected no wait", len(value), duration)
 			}
 		})
-	})
+	}
 }

@@ -13,7 +13,7 @@ import (
 // and so has no entry in the request table.
 func (w *write) findFrozenCopy() (version wire.Version, isFound bool, err error) {
 	client := w.env.store.coordinator
-	if w.RequestID == "" || client.Map().BallotEpoch <= 1 {
+	if w.RequestID == "" || !client.Map().HasFrozenLogs() {
 		return version, false, nil
 	}
 	request := conditional.FrozenRequest{Record: w.id, ID: w.computeLogTag(), Expected: w.Condition.OnlyVersion}

@@ -75,6 +75,7 @@ func (e gatewayEditor) sendRequest(ctx context.Context, method, ifMatch, body st
 		return "", "", err
 	}
 	request.Header.Set("Authorization", "Bearer "+e.token)
+	request.Header.Set("Maskstore-Request-Id", fmt.Sprint(rand.Uint64()))
 	if ifMatch != "" {
 		request.Header.Set("If-Match", ifMatch)
 	}

@@ -1,16 +1,20 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/procfs"
 
+	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 )
@@ -46,9 +50,21 @@ func TestResumedGatewayStartsNoWriteForAClosedConnection(t *testing.T) {
 	cli.requireValue("key", "penicillin")
 }
 
-func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
+// runWithEachProtocol runs test on a cluster before and on one after the activation of ballots.
+func runWithEachProtocol(t *testing.T, test func(*testing.T, *devcluster.Cluster)) {
 	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{})
+	for _, usesBallots := range []bool{false, true} {
+		t.Run(fmt.Sprint("ballots=", usesBallots), func(t *testing.T) {
+			test(t, clustertest.Start(t, devcluster.Options{UsesBallots: usesBallots}))
+		})
+	}
+}
+
+func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
+	runWithEachProtocol(t, testRepeatedWriteIsRecognizedByItsRequestID)
+}
+
+func testRepeatedWriteIsRecognizedByItsRequestID(t *testing.T, cluster *devcluster.Cluster) {
 	requireWrite := func(expectedStatus int, method, body, eTag, requestID string) string {
 		t.Helper()
 		response := callGateway(t, cluster, method, "key", body, "If-Match", eTag, "Maskstore-Request-Id", requestID)
@@ -75,7 +91,8 @@ func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
 
 	// Every fourth chain shares the log of the first.
 	for range 4 {
-		blind := callGateway(t, cluster, http.MethodPut, "key", "blind").eTag
+		commandLine{t, cluster.ClientConfigPath()}.putValue("key", "blind")
+		blind := callGateway(t, cluster, http.MethodGet, "key", "").eTag
 		requireRecognition()
 		requireWrite(204, http.MethodPut, "3", blind, "d")
 		requireWrite(204, http.MethodPut, "3", blind, "d")
@@ -87,12 +104,19 @@ func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
 	for range 128 {
 		eTag = requireWrite(204, http.MethodPut, "4", eTag, "e")
 	}
+	if cluster.Map().UsesBallots() {
+		for range 1024 / 128 { // The request table is longer than the log.
+			sendConcurrentPuts(t, cluster, 128)
+		}
+	}
 	requireWrite(504, http.MethodPut, "1", absent, "a")
 }
 
 func TestRequestIDAppliesBesideIfNoneMatch(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{})
+	runWithEachProtocol(t, testRequestIDAppliesBesideIfNoneMatch)
+}
+
+func testRequestIDAppliesBesideIfNoneMatch(t *testing.T, cluster *devcluster.Cluster) {
 	requirePut := func(expectedStatus int, eTag string) string {
 		t.Helper()
 		response := callGateway(t, cluster, http.MethodPut, "key", "1", "If-Match", eTag, "If-None-Match", "*", "Maskstore-Request-Id", "a")
@@ -108,8 +132,10 @@ func TestRequestIDAppliesBesideIfNoneMatch(t *testing.T) {
 }
 
 func TestRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{})
+	runWithEachProtocol(t, testRepeatedWriteWithoutAnETagTakesEffectOnce)
+}
+
+func testRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T, cluster *devcluster.Cluster) {
 	for key, request := range map[string]struct {
 		method    string
 		condition []string
@@ -129,14 +155,23 @@ func TestRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T) {
 			}
 			return response.eTag
 		}
-		if first, second := sendCopy(), sendCopy(); first != second {
+		first := sendCopy()
+		laterETag := `"replaced"`
+		if cluster.Map().UsesBallots() {
+			laterETag = first // The request table has the version of each write.
+		}
+		if second := sendCopy(); first != second {
 			t.Errorf("%s: the repetition has the ETag %s, expected %s", key, second, first)
 		}
 		// A write without an ID begins a chain, and every fourth chain shares the log of the first.
 		for _, requestID := range []string{"b", "", "", "c", "", "", "d", ""} {
-			callGateway(t, cluster, http.MethodPut, key, "later", "Maskstore-Request-Id", requestID)
-			if eTag := sendCopy(); eTag != `"replaced"` {
-				t.Fatalf(`%s: the repetition after a later write has the ETag %s, expected "replaced"`, key, eTag)
+			if requestID == "" {
+				commandLine{t, cluster.ClientConfigPath()}.putValue(key, "later")
+			} else {
+				requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, key, "later", "Maskstore-Request-Id", requestID)
+			}
+			if eTag := sendCopy(); eTag != laterETag {
+				t.Fatalf("%s: the repetition after a later write has the ETag %s, expected %s", key, eTag, laterETag)
 			}
 		}
 		commandLine{t, cluster.ClientConfigPath()}.requireValue(key, "later")
@@ -144,8 +179,10 @@ func TestRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T) {
 }
 
 func TestNewCreationOfABusyRecordGets412(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{})
+	runWithEachProtocol(t, testNewCreationOfABusyRecordGets412)
+}
+
+func testNewCreationOfABusyRecordGets412(t *testing.T, cluster *devcluster.Cluster) {
 	createRecord := func(requestID string) int {
 		return callGateway(t, cluster, http.MethodPut, "key", "first", "If-None-Match", "*", "Maskstore-Request-Id", requestID).status
 	}
@@ -160,4 +197,73 @@ func TestNewCreationOfABusyRecordGets412(t *testing.T) {
 	if status := createRecord("b"); status != http.StatusPreconditionFailed {
 		t.Errorf("a new request has status %d, expected 412", status)
 	}
+}
+
+func TestRepeatedPatchAppliesOnce(t *testing.T) { runWithEachProtocol(t, testRepeatedPatchAppliesOnce) }
+
+func testRepeatedPatchAppliesOnce(t *testing.T, cluster *devcluster.Cluster) {
+	const order = `[{"op":"add","path":"/orders/-","value":"warfarin"},{"op":"replace","path":"/status","value":"active"}]`
+	sendPatch := func(patch, requestID string) {
+		t.Helper()
+		requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPatch, "key", patch,
+			"Content-Type", "application/json-patch+json", "Idempotency-Key", requestID)
+	}
+	requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, "key", `{"orders":[],"status":"draft"}`)
+	sendPatch(order, "order")
+	sendPatch(`[{"op":"replace","path":"/status","value":"stopped"}]`, "stop")
+	requireNoError(t, errors.Join(cluster.Gateway.Kill(), cluster.Gateway.Start(), cluster.Gateway.WaitUntilReady(t.Context())))
+	sendPatch(order, "order")
+	commandLine{t, cluster.ClientConfigPath()}.requireValue("key", `{"orders":["warfarin"],"status":"stopped"}`)
+}
+
+func TestLateRepetitionOfACreationIsRecognized(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{UsesBallots: true})
+	createRecord := func() {
+		t.Helper()
+		requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, "key", "first", "If-None-Match", "*", "Idempotency-Key", "a")
+	}
+	createRecord()
+	for range 300 {
+		requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, "key", "later")
+	}
+	createRecord()
+	commandLine{t, cluster.ClientConfigPath()}.requireValue("key", "later")
+}
+
+func TestPlainWriterDoesNotStarveABurstOfPuts(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Options{UsesBallots: true})
+	config, err := maskstore.LoadConfig(cluster.ClientConfigPath())
+	requireNoError(t, err)
+	client, err := maskstore.Open(t.Context(), config)
+	requireNoError(t, err)
+	defer client.Close()
+	requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, "key", "initial")
+
+	var plainWriter sync.WaitGroup
+	defer plainWriter.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	plainWriter.Go(func() {
+		for ctx.Err() == nil {
+			if _, err := client.Put(ctx, "key", []byte("plain")); err != nil && ctx.Err() == nil {
+				t.Errorf("a plain Put returned %v", err)
+			}
+		}
+	})
+	sendConcurrentPuts(t, cluster, 200)
+}
+
+// sendConcurrentPuts requires success for PUTs of the existing record "key", half of them with If-Match: *.
+func sendConcurrentPuts(t *testing.T, cluster *devcluster.Cluster, putCount int) {
+	var puts sync.WaitGroup
+	for index := range putCount {
+		condition := [][]string{nil, {"If-Match", "*"}}[index%2]
+		puts.Go(func() {
+			if response := callGateway(t, cluster, http.MethodPut, "key", "value", condition...); response.status != http.StatusNoContent {
+				t.Errorf("a PUT with the condition %q returned %+v, expected status 204", condition, response)
+			}
+		})
+	}
+	puts.Wait()
 }

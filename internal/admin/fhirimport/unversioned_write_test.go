@@ -17,6 +17,7 @@ func (c *testCluster) sendGatewayWrite(method, key, headerName, headerValue, bod
 	request, err := http.NewRequestWithContext(c.t.Context(), method, url, strings.NewReader(body))
 	requireNoError(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Idempotency-Key", method+" "+key)
 	request.Header.Set(headerName, headerValue)
 	response, err := http.DefaultClient.Do(request)
 	requireNoError(c.t, err)
