@@ -2,15 +2,15 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,19 +25,27 @@ import (
 	"pickett.example/maskstore/internal/devcluster"
 )
 
-// gatewayBinaryVariable names another build of maskstore, which these benchmarks then use as the gateway.
-const gatewayBinaryVariable = "GATEWAY_BINARY"
+// baselineVariable names another static build of maskstore, with whose gateway these benchmarks compare the current one.
+const baselineVariable = "BASELINE_BINARY"
 
-// benchmarkGateway is the gateway of a new cluster.
 type benchmarkGateway struct {
 	*devcluster.Process
 	ctx        context.Context
 	url, token string
 }
 
-// startBenchmarkGateway runs a static binary, as the packages have, under the given value of `ulimit -d`.
-func startBenchmarkGateway(b *testing.B, dataLimit string) benchmarkGateway {
+// listGatewayBinaries returns the paths of the current build and of any baseline, by name. The build is static, as in the packages.
+func listGatewayBinaries(b *testing.B) map[string]string {
 	b.Setenv("CGO_ENABLED", "0")
+	binaries := map[string]string{"current": clustertest.BuildBinary(b, "maskstore")}
+	if path := os.Getenv(baselineVariable); path != "" {
+		binaries["baseline"] = path
+	}
+	return binaries
+}
+
+// startBenchmarkGateway starts a cluster whose gateway is binary, under the given value of `ulimit -d`.
+func startBenchmarkGateway(b *testing.B, binary, dataLimit string) benchmarkGateway {
 	http.DefaultTransport.(*http.Transport).MaxIdleConns = 0
 	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = 1000
 	cluster := clustertest.Start(b, devcluster.Options{})
@@ -47,10 +55,10 @@ func startBenchmarkGateway(b *testing.B, dataLimit string) benchmarkGateway {
 	requireNoError(b, process.Stop())
 	text, err := os.ReadFile(process.ConfigPath)
 	requireNoError(b, err)
-	text = bytes.Replace(text, []byte("audit_directory = 'gateway/audit'"), []byte("audit_log_file = 'audit.log'"), 1) // Every release accepts it.
+	// Every release accepts this key.
+	text = bytes.Replace(text, []byte("audit_directory = 'gateway/audit'"), []byte("audit_log_file = 'audit.log'"), 1)
 	configPath := filepath.Join(cluster.Directory, "benchmark.toml")
 	requireNoError(b, os.WriteFile(configPath, text, 0o600))
-	binary := cmp.Or(os.Getenv(gatewayBinaryVariable), clustertest.BuildBinary(b, "maskstore"))
 	requireNoError(b, process.StartCommand("/bin/sh", "-c", `ulimit -d "$0" && exec "$@"`, dataLimit, binary, "gateway", "--config", configPath))
 	requireNoError(b, process.WaitUntilReady(b.Context()))
 	return benchmarkGateway{Process: process, ctx: b.Context(), url: cluster.GatewayURL(), token: token}
@@ -78,55 +86,87 @@ func newDocument(byteCount int) []byte {
 
 var replacementPatch = []byte(`[{"op":"test","path":"/list/0","value":0},{"op":"replace","path":"/n","value":1}]`)
 
-// BenchmarkGatewayRequests reports the median latency of one caller, and the rate of 32 callers that each have their own record.
+// benchmarkRecordCount is the number of records of one size, of the keys of a batch, and of concurrent callers.
+const benchmarkRecordCount = 32
+
+func (g benchmarkGateway) checkGet(index int, expected []byte) error {
+	var output bytes.Buffer
+	if err := g.send(http.MethodGet, getRecordPath(index), nil, &output); err != nil || bytes.Equal(output.Bytes(), expected) {
+		return err
+	}
+	return fmt.Errorf("record %d has %d bytes that differ from the value", index, output.Len())
+}
+
+func (g benchmarkGateway) checkBatch(int, []byte) error {
+	body := []byte(`{"keys":["0"`)
+	for index := 1; index < benchmarkRecordCount; index++ {
+		body = fmt.Appendf(body, `,"%d"`, index)
+	}
+	var output bytes.Buffer
+	err := g.send(http.MethodPost, "/v1/batch-read", append(body, "]}"...), &output)
+	if count := bytes.Count(output.Bytes(), []byte(`"status":200`)); err == nil && count != benchmarkRecordCount {
+		return fmt.Errorf("the batch has %d values, expected %d", count, benchmarkRecordCount)
+	}
+	return err
+}
+
+func (g benchmarkGateway) sendPut(index int, value []byte) error {
+	return g.send(http.MethodPut, getRecordPath(index), value, io.Discard)
+}
+
+func (g benchmarkGateway) sendPatch(index int, _ []byte) error {
+	return g.send(http.MethodPatch, getRecordPath(index), replacementPatch, io.Discard)
+}
+
+// BenchmarkGatewayRequests reports the median duration of one request, and of 32 concurrent ones for different records.
 func BenchmarkGatewayRequests(b *testing.B) {
-	const callerCount = 32
-	gateway := startBenchmarkGateway(b, "unlimited")
+	gateways := map[string]benchmarkGateway{}
+	for name, binary := range listGatewayBinaries(b) {
+		gateways[name] = startBenchmarkGateway(b, binary, "unlimited")
+	}
 	for _, valueBytes := range []int{2000, 70_000, 1_000_000} {
 		value := newDocument(valueBytes)
-		var keys []string
-		for index := range callerCount {
-			keys = append(keys, fmt.Sprint(valueBytes+index))
-			requireNoError(b, gateway.send(http.MethodPut, getRecordPath(valueBytes+index), value, io.Discard))
+		for _, gateway := range gateways {
+			for index := range benchmarkRecordCount {
+				requireNoError(b, gateway.sendPut(index, value))
+			}
 		}
-		batch, err := json.Marshal(map[string]any{"keys": keys})
-		requireNoError(b, err)
 		for _, request := range []struct {
 			name string
-			send func(path string) error
+			send func(g benchmarkGateway, index int, value []byte) error
 		}{
-			{"get", func(path string) error {
-				var output bytes.Buffer
-				if err := gateway.send(http.MethodGet, path, nil, &output); err != nil || bytes.Equal(output.Bytes(), value) {
-					return err
-				}
-				return fmt.Errorf("%s has %d bytes that differ from the value", path, output.Len())
-			}},
-			{"batch", func(string) error {
-				var output bytes.Buffer
-				err := gateway.send(http.MethodPost, "/v1/batch-read", batch, &output)
-				if count := bytes.Count(output.Bytes(), []byte(`"status":200`)); err == nil && count != len(keys) {
-					return fmt.Errorf("the batch has %d values, expected %d", count, len(keys))
-				}
-				return err
-			}},
-			{"put", func(path string) error { return gateway.send(http.MethodPut, path, value, io.Discard) }},
-			{"patch", func(path string) error { return gateway.send(http.MethodPatch, path, replacementPatch, io.Discard) }},
+			{"get", benchmarkGateway.checkGet}, {"batch", benchmarkGateway.checkBatch},
+			{"put", benchmarkGateway.sendPut}, {"patch", benchmarkGateway.sendPatch},
 		} {
-			b.Run(fmt.Sprintf("%s/%d/latency", request.name, valueBytes), func(b *testing.B) {
-				measureMedian(b, func() error { return request.send(getRecordPath(valueBytes)) }, func() {})
-			})
-			b.Run(fmt.Sprintf("%s/%d/rate", request.name, valueBytes), func(b *testing.B) {
-				for b.Loop() {
-					var callers errgroup.Group
-					for index := range callerCount {
-						callers.Go(func() error { return request.send(getRecordPath(valueBytes + index)) })
-					}
-					requireNoError(b, callers.Wait())
-				}
-				b.ReportMetric(float64(b.N*callerCount)/b.Elapsed().Seconds(), "requests/s")
-			})
+			for _, callerCount := range []int{1, benchmarkRecordCount} {
+				b.Run(fmt.Sprintf("%s/%d/callers=%d", request.name, valueBytes, callerCount), func(b *testing.B) {
+					measureAlternately(b, gateways, func(gateway benchmarkGateway) error {
+						var callers errgroup.Group
+						for index := range callerCount {
+							callers.Go(func() error { return request.send(gateway, index, value) })
+						}
+						return callers.Wait()
+					})
+				})
+			}
 		}
+	}
+}
+
+// measureAlternately calls send for each gateway in each iteration, so that a change of the machine's load affects all alike.
+func measureAlternately(b *testing.B, gateways map[string]benchmarkGateway, send func(benchmarkGateway) error) {
+	durations := map[string][]time.Duration{}
+	names := slices.Sorted(maps.Keys(gateways))
+	for b.Loop() {
+		for _, name := range names {
+			startedAt := time.Now()
+			requireNoError(b, send(gateways[name]))
+			durations[name] = append(durations[name], time.Since(startedAt))
+		}
+	}
+	for name, samples := range durations {
+		slices.Sort(samples)
+		b.ReportMetric(samples[len(samples)/2].Seconds()*1000, name+"-ms")
 	}
 }
 
@@ -134,17 +174,19 @@ func BenchmarkGatewayRequests(b *testing.B) {
 // It fails if the gateway crashes under a data limit of 512 MiB.
 func BenchmarkGatewayAtAllLimits(b *testing.B) {
 	for _, uploads := range []struct{ count, bodyBytes int }{{3000, 32 << 10}, {3600, 6 << 10}} {
-		b.Run(fmt.Sprintf("%dx%d", uploads.count, uploads.bodyBytes), func(b *testing.B) {
-			for b.Loop() {
-				runAtAllLimits(b, uploads.count, uploads.bodyBytes)
-			}
-		})
+		for name, binary := range listGatewayBinaries(b) {
+			b.Run(fmt.Sprintf("%dx%d/%s", uploads.count, uploads.bodyBytes, name), func(b *testing.B) {
+				for b.Loop() {
+					gateway := startBenchmarkGateway(b, binary, fmt.Sprint(maxGatewayMemoryBytes>>10))
+					runAtAllLimits(b, gateway, uploads.count, uploads.bodyBytes)
+				}
+			})
+		}
 	}
 }
 
-func runAtAllLimits(b *testing.B, uploadCount, bodyBytes int) {
+func runAtAllLimits(b *testing.B, gateway benchmarkGateway, uploadCount, bodyBytes int) {
 	const patcherCount, largeCallerCount = 400, 14
-	gateway := startBenchmarkGateway(b, fmt.Sprint(maxGatewayMemoryBytes>>10))
 	process, err := procfs.NewProc(gateway.PID())
 	requireNoError(b, err)
 	largeValue := make([]byte, maskstore.MaxValueBytes)
