@@ -22,6 +22,7 @@ const (
 	maxBatchKeyCount  = 1000
 	maxBatchBodyBytes = 4 << 20 // fits maxBatchKeyCount keys in which every byte is a \u escape
 	batchWindow       = 32      // reads of one batch that are in flight or not yet sent to the caller
+	minBatchWindow    = 4       // the same while memory is scarce
 
 	// batchBufferBytes is the size of a batch's output buffer.
 	batchBufferBytes = 32 << 10
@@ -86,9 +87,12 @@ func (h *handler) serveBatchRead(c *call) *problem {
 	if refusal != nil {
 		return refusal
 	}
+	windowMemory := c.memory.NewReservation()
+	defer windowMemory.Release()
+	windowLength := extendWindow(windowMemory, len(keys))
 	b := &batch{handler: h, call: c, deadline: time.Now().Add(h.timeout)}
 	// The loop below waits on one more read than the channel holds.
-	window := make(chan *batchRead, batchWindow-1)
+	window := make(chan *batchRead, windowLength-1)
 	go b.startReads(keys, window)
 
 	c.response.Header().Set("Content-Type", "application/json")
@@ -185,9 +189,18 @@ func writeEscapedKey(output *bufio.Writer, key string) {
 	}
 }
 
-// estimateBatch returns the most memory that a batch needs beside its large values.
+// estimateBatch returns the memory without which a batch cannot start.
 func estimateBatch(bodyBytes, keyCount int) limits.Amount {
-	return limits.Amount{Class: limits.Batch, Bytes: bodyBytes + min(keyCount, batchWindow)*maxSmallReadBytes + batchBufferBytes}
+	return limits.Amount{Class: limits.Batch, Bytes: bodyBytes + min(keyCount, minBatchWindow)*maxSmallReadBytes + batchBufferBytes}
+}
+
+// extendWindow returns how many reads a batch may run at a time. It tries to fill memory for those beyond minBatchWindow.
+func extendWindow(memory *limits.Reservation, keyCount int) int {
+	addedCount := min(keyCount, batchWindow) - minBatchWindow
+	if addedCount > 0 && memory.TryReserve(limits.Amount{Class: limits.BatchWindow, Bytes: addedCount * maxSmallReadBytes}) {
+		return minBatchWindow + addedCount
+	}
+	return minBatchWindow
 }
 
 // readBatchKeys reads the request, and fills memory with what its keys and their small results need.

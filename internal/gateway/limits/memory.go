@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Class is the purpose of a reservation. An earlier class has priority for shared memory.
+// Class is the purpose of a reservation.
 //
 // A request that holds memory may wait only for an earlier class, unless what it holds
 // is released regardless of that wait. So waits form no cycle.
@@ -23,7 +23,8 @@ const (
 	LargeWrite                  // the client's copies of a large value that it writes or patches
 	LargeRead                   // a large value that is read, until it has been sent to the caller
 	Upload                      // a large request body
-	Batch                       // the keys and the small results of a batch
+	Batch                       // the keys of a batch, and the small results of a few concurrent reads
+	BatchWindow                 // the small results of further concurrent reads; nothing waits for it
 	ClassCount
 )
 
@@ -36,12 +37,17 @@ var classes = [ClassCount]struct {
 	LargeRead:      {"large_read", 20 << 20},      // four values of 4 MiB in their envelopes
 	Upload:         {"upload", 8 << 20},
 	Batch:          {"batch", 12 << 20},
+	BatchWindow:    {"batch_window", 4 << 20},
 }
 
 func (c Class) String() string { return classes[c].name }
 
 // GuaranteedBytes returns how much of c can be reserved whatever the other classes and the connections hold.
 func (c Class) GuaranteedBytes() int { return classes[c].guaranteedBytes }
+
+// borrowingRatio bounds the shared memory that a class holds, as a multiple of the shared memory that is still free. So
+// a class that has borrowed less than another can always borrow more, and classes that compete end with equal shares.
+const borrowingRatio = 16
 
 // Amount is a number of bytes in a class.
 type Amount struct {
@@ -85,7 +91,9 @@ func NewMemory(totalBytes int, getConnectionBytes func() int) *Memory {
 }
 
 // MaxBytes returns how much of class can be reserved while nothing else uses shared memory.
-func (m *Memory) MaxBytes(class Class) int { return class.GuaranteedBytes() + m.sharedBytes }
+func (m *Memory) MaxBytes(class Class) int {
+	return class.GuaranteedBytes() + m.sharedBytes/(borrowingRatio+1)*borrowingRatio
+}
 
 // GetUsage returns the reserved bytes of class, and the number of reservations that wait for it.
 func (m *Memory) GetUsage(class Class) (reservedBytes, waiterCount int) {
@@ -100,18 +108,14 @@ func (m *Memory) fitsLocked(amount Amount) bool {
 	if reservedBytes == 0 || reservedBytes+amount.Bytes <= amount.Class.GuaranteedBytes() {
 		return true
 	}
-	borrowedBytes := 0
+	borrowedBytes := reservedBytes + amount.Bytes - amount.Class.GuaranteedBytes()
+	freeBytes := m.sharedBytes - m.getConnectionBytes() - borrowedBytes
 	for class := range ClassCount {
-		classBytes := m.pools[class].reservedBytes
-		if class == amount.Class {
-			classBytes += amount.Bytes
+		if class != amount.Class {
+			freeBytes -= max(m.pools[class].reservedBytes-class.GuaranteedBytes(), 0)
 		}
-		if class < amount.Class && m.pools[class].waiters.Len() > 0 {
-			return false
-		}
-		borrowedBytes += max(classBytes-class.GuaranteedBytes(), 0)
 	}
-	return borrowedBytes+m.getConnectionBytes() <= m.sharedBytes
+	return freeBytes >= borrowedBytes/borrowingRatio
 }
 
 // grantOldestLocked serves the waiters of each class in the order of their arrival.

@@ -31,22 +31,31 @@ func TestEachClassKeepsItsGuaranteedPart(t *testing.T) {
 		for class := range ClassCount {
 			count := countMebibytes(m, class)
 			totalCount += count
-			if class != greedy && count<<20 != class.GuaranteedBytes() {
-				t.Errorf("%v gets %d MiB after %v, expected its guaranteed part", class, count, greedy)
+			if class != greedy && count<<20 < class.GuaranteedBytes() {
+				t.Errorf("%v gets %d MiB after %v, expected at least its guaranteed part", class, count, greedy)
 			}
 		}
-		if totalCount<<20 != testTotalBytes {
-			t.Errorf("all classes get %d MiB, expected %d", totalCount, testTotalBytes>>20)
+		if totalCount<<20 > testTotalBytes {
+			t.Errorf("all classes get %d MiB, expected at most %d", totalCount, testTotalBytes>>20)
 		}
 	}
 }
 
 func TestConnectionsTakeOnlySharedMemory(t *testing.T) {
-	for connectionMebibytes, expected := range map[int]int{0: 88, 30: 58, 1000: 8} {
+	for connectionMebibytes, expected := range map[int]int{0: 79, 30: 51, 1000: 8} {
 		m := NewMemory(testTotalBytes, func() int { return connectionMebibytes << 20 })
 		if actual := countMebibytes(m, Upload); actual != expected {
 			t.Errorf("uploads get %d MiB while connections hold %d, expected %d", actual, connectionMebibytes, expected)
 		}
+	}
+}
+
+func TestClassThatBorrowedLessCanBorrowMore(t *testing.T) {
+	m := NewMemory(testTotalBytes, func() int { return 0 })
+	tryReserve(m, Batch, Batch.GuaranteedBytes()+30<<20)
+	countMebibytes(m, LargeRead)
+	if !tryReserve(m, Batch, 1<<20) {
+		t.Error("a batch gets no memory after the large reads have taken all that they can")
 	}
 }
 
@@ -55,7 +64,7 @@ func TestFailedTryKeepsTheReservation(t *testing.T) {
 	countMebibytes(m, LargeRead)
 	small := Amount{Class: SmallOperation, Bytes: 1}
 	r := m.NewRequest().NewReservation()
-	if !r.TryReserve(small) || r.TryReserve(Amount{Class: LargeRead, Bytes: 1}) || r.Amount() != small {
+	if !r.TryReserve(small) || r.TryReserve(Amount{Class: LargeRead, Bytes: 1 << 20}) || r.Amount() != small {
 		t.Errorf("the reservation holds %v, expected %v", r.Amount(), small)
 	}
 }

@@ -87,7 +87,9 @@ func (r *Reservation) Shrink(maxBytes int) {
 	if r.request.isCutOff {
 		// The oldest waiters arrived with this caller and may well stall too. Behind
 		// hundreds of them, a new caller would wait for one TransferTimeout after another.
-		m.grantLocked(r.amount.Class, (*list.List).Back)
+		for class := range ClassCount {
+			m.grantLocked(class, (*list.List).Back)
+		}
 	}
 	m.grantOldestLocked()
 }
