@@ -11,6 +11,10 @@ import (
 	"pickett.example/maskstore/internal/gateway/limits"
 )
 
+// gatewayGCPercent applies below the memory limit. An idle gateway's heap is so small that, at Go's
+// default, every third value of 1 MB would start a collection. See journal/gateway-limits.md.
+const gatewayGCPercent = 400
+
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -25,6 +29,9 @@ so run it on the workstation or application host, never on a storage server.`,
 			}
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(limits.GetHeapLimit())
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(gatewayGCPercent)
 			}
 			return gateway.Run(command.Context(), file, gateway.Options{
 				Logger: isolateDaemon(command), Timeout: getTimeout(command), HeapBytes: debug.SetMemoryLimit(-1),

@@ -30,9 +30,17 @@ func GetTrace(ctx context.Context) *engine.Trace {
 
 // Read returns record's current version and stored bytes. Every error wraps register.ErrUnavailable.
 func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	return c.ReadReserving(ctx, record, options, nil)
+}
+
+// ReadReserving is Read with the engine.Operation.TryReserve of a caller that sets options.MaxValueBytes.
+func (c *Coordinator) ReadReserving(
+	ctx context.Context, record wire.RecordID, options register.ReadOptions, tryReserve func(valueBytes int) bool,
+) (register.ReadResult, error) {
 	b := blockingPool.Get().(*blockingOperation)
 	defer b.release()
 	b.Record, b.Read = record, options
+	b.TryReserve = tryReserve
 	c.run(ctx, b)
 	return b.ReadResult, b.Err
 }

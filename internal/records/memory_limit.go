@@ -32,6 +32,7 @@ func (l *MemoryLimit) RequireMemory(valueBytes int) error {
 		return fmt.Errorf("%w: no memory for a value of %d bytes", register.ErrUnavailable, valueBytes)
 	}
 	l.ValueBytes = valueBytes
+	l.RefusedBytes = 0
 	return nil
 }
 
@@ -59,9 +60,13 @@ func (l *MemoryLimit) fetchWithinLimit(fetch func(maxValueBytes int) (requiredVa
 func (s *Store) readWithinLimit(
 	ctx context.Context, id wire.RecordID, options register.ReadOptions, limit *MemoryLimit,
 ) (result register.ReadResult, err error) {
+	if limit == nil {
+		return s.coordinator.Read(ctx, id, options)
+	}
+	tryReserve := func(valueBytes int) bool { return limit.RequireMemory(valueBytes) == nil }
 	err = limit.fetchWithinLimit(func(maxValueBytes int) (int, error) {
 		options.MaxValueBytes = maxValueBytes
-		result, err = s.coordinator.Read(ctx, id, options)
+		result, err = s.coordinator.ReadReserving(ctx, id, options, tryReserve)
 		return result.RequiredValueBytes, err
 	})
 	return result, err

@@ -196,3 +196,26 @@ func TestOversizedReplyAfterTheResultExcludesItsServer(t *testing.T) {
 	requireEqual(t, "number of Reads that the server received", readCount, 1)
 	requireEqual(t, "MalformedReplies", f.Evidence()[8].MalformedReplies, 1)
 }
+
+func TestReadContinuesOnceItsValueIsReserved(t *testing.T) {
+	const valueBytes = 1 << 20
+	for _, hasMemory := range []bool{true, false} {
+		f := newFixture(t, DefaultLimits)
+		f.setValue(make([]byte, valueBytes))
+		isReserved := false
+		f.alterAllLinks(func(_ *wire.Request, reply *wire.Reply) time.Duration {
+			requireEqual(t, "a value was sent without a reservation", len(reply.Value) > 0 && !isReserved, false)
+			return 0
+		})
+		read := &testOperation{}
+		read.Read.MaxValueBytes = wire.MaxSmallValueBytes
+		read.TryReserve = func(requiredBytes int) bool {
+			requireEqual(t, "the size to reserve", requiredBytes, valueBytes)
+			isReserved = hasMemory
+			return hasMemory
+		}
+		requireEqual(t, "error", f.waitFor(f.startOperation(read, DefaultTimeout)), nil)
+		requireEqual(t, "the read has the value", len(read.ReadResult.Value) == valueBytes, hasMemory)
+		requireEqual(t, "RequiredValueBytes is set", read.ReadResult.RequiredValueBytes > 0, !hasMemory)
+	}
+}

@@ -28,6 +28,9 @@ type Operation struct {
 	Prepare *register.PrepareOptions
 	Store   *register.StoreOptions
 	Write   *register.WriteOptions
+	// TryReserve, unless nil, reports whether the caller has obtained the memory for a value that exceeds
+	// Read.MaxValueBytes. The read then continues instead of returning RequiredValueBytes. It must not block or call the engine.
+	TryReserve func(valueBytes int) bool
 	// OnDone is called once, possibly from inside Start or Cancel. It must not block or call the engine.
 	OnDone func()
 

@@ -61,6 +61,14 @@ func (r *Read) asksFirstProviderForAnyValue() bool {
 	return r.group.Plan.ValueCount == 1 || r.options.Audit
 }
 
+// RaiseValueLimit continues a read that has ended with RequiredValueBytes, with a MaxValueBytes of at least that size.
+func (r *Read) RaiseValueLimit(maxValueBytes int) {
+	r.options.MaxValueBytes = maxValueBytes
+	r.result = ReadResult{}
+	r.isDone = false
+	r.advance()
+}
+
 func (r *Read) expectsSmallValue() bool {
 	return r.options.MaxValueBytes != 0 && r.options.MaxValueBytes <= wire.MaxSmallValueBytes
 }
