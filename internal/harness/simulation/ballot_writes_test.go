@@ -244,6 +244,21 @@ func TestFailedPutNeverErasesALaterEdit(t *testing.T) {
 	}
 }
 
+func TestPowerLossCompletesNoFailedPutThatAnEditHasExcluded(t *testing.T) {
+	s := newWriteScript(t, BallotsFromStart)
+	s.writeToAll()
+	failed := s.writePartially(s.holders[:3]...)
+	s.interruptLink(refuseMessage, link{to: s.holders[:2]})
+	s.runUpdate()
+	edit := s.runUpdate()
+	s.require(edit.Less(failed.ETag()), "the edit %v has adopted the failed write %v", edit, failed)
+	s.removeAllRules()
+	s.restartAllServers()
+	s.startDefaultAgent()
+	s.waitUntil("all servers are active", s.areAllServersActive)
+	s.requireETag(edit)
+}
+
 func TestReplacedWriteReachesAWriteQuorumBeforeItIsAcknowledged(t *testing.T) {
 	s := newWriteScript(t, BallotsFromStart)
 	s.runUpdate()
