@@ -82,7 +82,7 @@ var replicaBallotMutations = []Mutation{
 	{
 		Name: "query-ignores-pending-table", File: "promises.go",
 		Old: "pending[index].location.TableBytes > 0", New: "false",
-		Test: "TestQueryOfAnEditedRecordIsAPrepare",
+		Test: "TestWritersSeeUnsyncedVersionsAsMarked",
 	},
 	{
 		Name: "superseded-counts-as-committed", File: "lookup.go",

@@ -22,7 +22,9 @@ const inflatedNumber = 1 << 60
 // ballotHistory is the checker's knowledge of one record's ballots.
 type ballotHistory struct {
 	tables map[wire.TableDigest][]byte
-	// effectiveETags are those of the stable versions and of their tables' entries, truncated like the latter.
+	// baseETags has the ETag that each conditional write replaces. Its ETags are truncated, like those of a table's entries.
+	baseETags map[wire.Version]wire.Version
+	// effectiveETags are the truncated ETags of the stable versions, of their tables' entries, and of the bases of both.
 	effectiveETags map[wire.Version]bool
 	hasHorizon     bool // in some table
 	announcements  [][]byte
@@ -83,6 +85,25 @@ func (s *simulation) mayLackEntries(r *record) bool {
 
 func (r *record) hasTakenEffect(etag wire.Version) bool {
 	return !etag.IsZero() && r.ballots.effectiveETags[requesttable.TruncateETag(etag)]
+}
+
+func (r *record) addBase(version, base wire.Version) {
+	if r.ballots.baseETags == nil {
+		r.ballots.baseETags = map[wire.Version]wire.Version{}
+	}
+	if version.Sequence > 0 && version.ETag() != base.ETag() && !version.RecordBallot.IsZero() {
+		r.ballots.baseETags[requesttable.TruncateETag(version)] = requesttable.TruncateETag(base)
+	}
+}
+
+// markEffective includes the bases of etag, which take effect with it even if no read returns them.
+func (r *record) markEffective(etag wire.Version) {
+	if r.ballots.effectiveETags == nil {
+		r.ballots.effectiveETags = map[wire.Version]bool{}
+	}
+	for ; !etag.IsZero() && !r.ballots.effectiveETags[etag]; etag = r.ballots.baseETags[etag] {
+		r.ballots.effectiveETags[etag] = true
+	}
 }
 
 // completeETag returns the written ETag of which truncated has the text, or else truncated.
@@ -218,12 +239,9 @@ func (s *simulation) checkStableVersion(r *record, version wire.Version, epoch u
 	if s.ballots == BallotsOff {
 		return
 	}
-	if r.ballots.effectiveETags == nil {
-		r.ballots.effectiveETags = map[wire.Version]bool{}
-	}
-	r.ballots.effectiveETags[requesttable.TruncateETag(version)] = true
+	r.markEffective(requesttable.TruncateETag(version))
 	for _, entry := range r.decodeTable(version).Entries {
-		r.ballots.effectiveETags[entry.ETag] = true
+		r.markEffective(entry.ETag)
 	}
 	history := s.getBallotHistory(r, epoch)
 	if history == nil || slices.Contains(history.stable, version) {

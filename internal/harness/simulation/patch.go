@@ -192,7 +192,7 @@ func (s *simulation) checkPatches(r *record) {
 		if !isPublished && !r.hasTakenEffect(b.version) && !slices.ContainsFunc(r.patches, func(c *patchCall) bool { return c.result.Version == b.version }) {
 			continue
 		}
-		entry := &access{kind: kindConditionalWrite, version: b.version, expected: b.base, base: b.base, endedAt: math.MaxInt64}
+		entry := &access{kind: kindConditionalWrite, version: b.version, expected: b.base, endedAt: math.MaxInt64}
 		for index, c := range b.calls {
 			expected := conditional.PatchResult{Version: b.version, Refusal: b.refusals[index]}
 			if deciders[c] != nil || c.isWithoutEffect || c.endedAt != 0 && c.result != expected {

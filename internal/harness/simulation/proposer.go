@@ -38,6 +38,7 @@ type proposerCall struct {
 	*queuedCall
 	// currentStep is the register operation for which the call waits, or nil.
 	currentStep *execution
+	base        wire.Version   // of the last Prepare
 	lastTicket  *ticketAnswers // only its lost requests are repeated
 }
 
@@ -75,6 +76,7 @@ func (c *proposerCall) Prepare(_ wire.RecordID, options register.PrepareOptions)
 		return register.PrepareResult{}, register.SetOutcome(register.ErrUnavailable, err)
 	}
 	c.firstEpoch = cmp.Or(c.firstEpoch, e.PrepareResult.Base.Epoch)
+	c.base = e.PrepareResult.Base.Version
 	if e.PrepareResult.IsBaseStable {
 		c.record.endAccess(read, e.PrepareResult.Base.Version)
 	}
@@ -87,6 +89,7 @@ func (c *proposerCall) Store(_ wire.RecordID, options register.StoreOptions) (re
 	if err := c.runBallotStep(stepStore, e, func() {
 		outcome = register.ErrOutcomeUnknown
 		c.host.sim.addProposedVersion(c.record, options)
+		c.record.addBase(options.Version, c.base)
 	}); err != nil {
 		return register.StoreResult{}, register.SetOutcome(outcome, err)
 	}
