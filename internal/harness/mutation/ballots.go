@@ -42,7 +42,7 @@ var acceptorMutations = []Mutation{
 	{
 		Name: "replayed-version-counts", File: "store.go",
 		Old: "h == HoldingDurable ||", New: "h == HoldingDurable || h == HoldingReplayed ||",
-		Test: "TestVersionThatWasPendingAtTheStartIsMarkedUntilItIsCommitted", TestPackage: replicaPackage,
+		Test: "TestVersionThatWasPendingAtTheStartIsMarkedUntilItIsCommitted", TestPackage: replicaPackage, NeedsSchedule: true,
 	},
 	{
 		Name: "store-omits-highest-round", File: "promise.go",
@@ -56,7 +56,7 @@ var acceptorMutations = []Mutation{
 	{
 		Name: "admission-promises-nothing", File: "promise.go",
 		Old: "p.raisePromise(record, ballot)", New: "",
-		Test: "TestRemovalKeepsThePromise", TestPackage: replicaPackage,
+		Test: "TestRemovalKeepsThePromise", TestPackage: replicaPackage, NeedsSchedule: true,
 	},
 	{
 		Name: "restart-sets-no-floor", File: "partition.go",
@@ -110,11 +110,12 @@ var roundMutations = []Mutation{
 	{
 		Name: "readers-share-every-nonce", File: "empty_ballot.go",
 		Old: "sha256.Sum256(encoded)", New: "sha256.Sum256(encoded[:0])",
+		Test: "TestEachVersionHasItsOwnNonce", NeedsSchedule: true,
 	},
 	{
 		Name: "empty-ballot-repeats-a-stale-version", File: "prepare_base.go",
 		Old: "!p.requiredBase.IsZero() && c.version != p.requiredBase", New: "false",
-		Test: "TestEmptyBallotDoesNotRepeatAVersionThatIsNoLongerFresh",
+		Test: "TestEmptyBallotDoesNotRepeatAVersionThatIsNoLongerFresh", NeedsSchedule: true,
 	},
 	{
 		Name: "unpromised-page-excludes", File: "prepare_base.go",
@@ -134,7 +135,7 @@ var roundMutations = []Mutation{
 	{
 		Name: "prepare-needs-only-exclusions", File: "prepare_ballot.go",
 		Old: "ballot) < r.thresholds.WriteQuorum", New: "ballot) < r.thresholds.Exclusion",
-		Test: "TestPrepareNeedsThePromisesOfAWriteQuorum",
+		Test: "TestPrepareNeedsThePromisesOfAWriteQuorum", NeedsSchedule: true,
 	},
 	{
 		Name: "divergent-rounds-stay-apart", File: "prepare_ballot.go",
@@ -153,7 +154,7 @@ var roundMutations = []Mutation{
 				vouched.Round = slices.SortedFunc(slices.Values(promises), wire.RecordBallot.Compare)[index].Round
 			}
 			return Contention{Vouched: vouched,`,
-		Test: "TestLiarsCannotInflateTheNextBallot",
+		Test: "TestLiarsCannotInflateTheNextBallot", NeedsSchedule: true,
 	},
 }
 

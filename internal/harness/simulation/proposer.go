@@ -70,6 +70,9 @@ func (c *proposerCall) Read(_ wire.RecordID, options register.ReadOptions) (regi
 
 // Prepare implements proposer.Environment. A stable base enters the history as a read.
 func (c *proposerCall) Prepare(_ wire.RecordID, options register.PrepareOptions) (register.PrepareResult, error) {
+	if s := c.host.sim; s.now < s.queues.bypassedUntil {
+		options.TicketID = 0
+	}
 	e := &execution{Operation: engine.Operation{Prepare: &options}, host: c.host, record: c.record, kind: kindPrepare, crashAfter: -1}
 	var read *access
 	if err := c.runBallotStep(stepPrepare, e, func() { read = c.record.beginAccess(kindRead) }); err != nil {
@@ -172,7 +175,8 @@ func (c *proposerCall) update(change conditional.Change) (wire.Version, error) {
 	}
 	result, err := c.runRequest(request)
 	if err == nil && result.Outcome == requesttable.Replaced && request.IsUnconditional {
-		// In the history, the request writes a version that no read returns.
+		// In the history, the request writes a version that no read returns, directly below its replacement.
+		sealed.Counter, sealed.UnixNano = result.ETag.Counter, result.ETag.UnixNano-1
 		c.host.sim.counts[CountReplacedRequests]++
 		c.repetition.replaced = cmp.Or(c.repetition.replaced, sealed)
 		return c.repetition.replaced, nil

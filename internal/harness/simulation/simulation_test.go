@@ -56,7 +56,7 @@ func TestSeedsWithBallotsKeepThePromises(t *testing.T) {
 	for _, name := range []string{
 		CountBallotActivations, CountWrites, CountConditionalWrites, CountConflicts, CountPatches, CountRefusedPatches,
 		CountFailedPrepares, CountUnstableBases, CountPreemptedStores, CountEmptyBallots, CountReplacedWrites,
-		CountRecognizedCopies, CountEvictedRequests, CountEpochs, CountSettled, CountRecoveries,
+		CountContendedSeeds, CountRecognizedCopies, CountEvictedRequests, CountEpochs, CountSettled, CountRecoveries,
 	} {
 		if summary.Counts[name] == 0 {
 			t.Errorf("no seed reached %q", name)

@@ -84,3 +84,16 @@ func TestEmptyBallotDoesNotRepeatAVersionThatIsNoLongerFresh(t *testing.T) {
 	f.checkUnanswered(wire.KindStore)
 	f.checkDone(false)
 }
+
+// Readers that repeated different versions under one nonce could send both in one exclusive ballot.
+func TestEachVersionHasItsOwnNonce(t *testing.T) {
+	otherTable := makeEdit(1, 1)
+	otherTable.TableDigest[0]++
+	nonces := map[uint64]bool{}
+	for _, version := range []wire.Version{makeEdit(1, 1), makeEdit(1, 2), makeEdit(2, 1), otherTable} {
+		if nonces[computeNonce(version)] {
+			t.Errorf("%v in the ballot %v shares its nonce with another version", version, version.RecordBallot)
+		}
+		nonces[computeNonce(version)] = true
+	}
+}
