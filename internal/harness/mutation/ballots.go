@@ -249,13 +249,16 @@ var termMutations = []Mutation{
 	{
 		Name: "floor-adds-one-term", File: "decision.go",
 		Old: "floorDistance = 2", New: "floorDistance = 1",
+		Test: "TestFloorExceedsAPromiseInATermThatOnlyTheRestartedServerHad", TestPackage: simulationPackage, NeedsSchedule: true,
 	},
 	{
 		Name: "advance-skips-quorum", File: "decision.go",
 		Old: "min(target, p.complete+1)", New: "target",
+		Test: "TestNextTermNeedsAWriteQuorumOfItsPredecessor", NeedsSchedule: true,
 	},
 	{
 		Name: "empty-disk-reports-term", File: "decision.go",
 		Old: "countByState[report.State]++", New: "countByState[max(report.State, wire.TermKept)]++",
+		Test: "TestFindFloor", NeedsSchedule: true,
 	},
 }
