@@ -5,10 +5,12 @@ import (
 	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/clustertest"
 )
 
 // The steps are those of docs/runbooks/upgrade.md. The gateway and one workstation stay at the previous release.
@@ -37,6 +39,7 @@ func testRollingUpgrade(t *testing.T, r release) {
 	}))
 
 	configPath := filepath.Join(root, "bundles", "ward", "client.toml")
+	f.requireValueOrOpenProposal(previousBinary, configPath, root)
 	for key, expected := range f.expected {
 		value, err := exec.CommandContext(f.ctx, previousBinary, "get", "--config", configPath, key).Output()
 		if err != nil || string(value) != string(expected) {
@@ -44,6 +47,23 @@ func testRollingUpgrade(t *testing.T, r release) {
 		}
 	}
 	f.requireReleasedRecords(configPath)
+}
+
+// requireValueOrOpenProposal checks the record whose conditional write was interrupted, and removes it from f.expected.
+// An agent completes that write after a minute, so either value is right, but the earlier one must not return.
+func (f *fixture) requireValueOrOpenProposal(previousBinary, configPath, root string) {
+	f.t.Helper()
+	const key = "proposed"
+	allowed := []string{string(f.expected[key]), string(readFile(f.t, filepath.Join(root, "proposals", key)))}
+	delete(f.expected, key)
+	for _, binaryPath := range []string{previousBinary, clustertest.BuildBinary(f.t, "maskstore")} {
+		value, err := exec.CommandContext(f.ctx, binaryPath, "get", "--config", configPath, key).Output()
+		index := slices.Index(allowed, string(value))
+		if err != nil || index < 0 {
+			f.t.Fatalf("%s get %s returned %.40q and error %v, expected one of %.40q", binaryPath, key, value, err, allowed)
+		}
+		allowed = allowed[index:]
+	}
 }
 
 // waitForStatus waits until "maskstore status" with the given flags exits with 0.
