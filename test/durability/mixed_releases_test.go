@@ -54,8 +54,8 @@ type listHistory struct {
 	handoverCounts              map[string]int
 	conflictCount, unknownCount int
 
-	writeCount atomic.Int64 // of successful writes
-	usesBallots atomic.Bool // the previous release can make no further write
+	writeCount  atomic.Int64 // of successful writes
+	usesBallots atomic.Bool  // the previous release can make no further write
 }
 
 // addCall records a call that has just returned err. Any error but ErrUnavailable leaves its outcome unknown.
