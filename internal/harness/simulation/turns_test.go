@@ -79,7 +79,7 @@ func TestCrashedWriterWithoutATicketDelaysOthersBriefly(t *testing.T) {
 	s := newTurnScript(t)
 	s.startCrashingUpdate(s.addClient(), s.record)
 	s.runFor(5 * time.Millisecond)
-	s.waitForResult(s.addClient().newQueuedUpdate(s.record).start(100 * time.Millisecond).progress)
+	s.waitForResult(s.addClient().newQueuedUpdate(s.record).start(150 * time.Millisecond).progress)
 }
 
 func TestCrashedWriterLosesItsTurnAfterItsLease(t *testing.T) {

@@ -13,8 +13,8 @@ const (
 	// A writer that crashes delays the queue by its lease, which is leaseRoundCount rounds and at least minLease.
 	leaseRoundCount = 6
 	minLease        = 250 * time.Millisecond
-	// minTurn exceeds the round trip in which a writer answers its promises with its Store.
-	minTurn = 50 * time.Millisecond
+	// minTurn exceeds the round trip in which a writer answers its promises with its Store, also on a busy link.
+	minTurn = 100 * time.Millisecond
 	// In its turn a call renews its ticket for minRenewalTime, or for twice as long as its longest attempt.
 	minRenewalTime = 2 * time.Second
 	// maxRenewalTime leaves the writers behind a call that hangs half of the default timeout.

@@ -58,7 +58,9 @@ func (s *DatagramServer) handleMessage(r *datagramResponder, payload []byte, age
 		// In a datagram, the deadline counts from the message's time.
 		request.Deadline = r.receivedAt + min(request.Deadline, datagram.MaxMessageAge) - age
 		if isRepeated { // The first execution has subscribed to the follow-ups, and counted the accusations.
-			request.Window = 0
+			if request.Kind != wire.KindTicket { // A ticket has one subscription, which the repetition replaces.
+				request.Window = 0
+			}
 			if request.Control != nil {
 				request.Control.Accusations = nil
 			}
