@@ -3,7 +3,6 @@ package repair
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -34,8 +33,8 @@ type adoption struct {
 	isRecovery bool // see wire.Request.IsRecovery
 }
 
-// storeInNewBallot returns unstable with a new ballot, once a write quorum has acknowledged that version.
-// The caller must still show that it is stable, because those acknowledgements were not checked against inspections.
+// storeInNewBallot sends unstable to the members in a new ballot, and returns that version.
+// The caller must still show that it is stable.
 func (a *adoption) storeInNewBallot(unstable remote.Copy) (remote.Copy, error) {
 	ballot, err := a.prepareBallot(unstable.Version)
 	if err != nil {
@@ -45,63 +44,52 @@ func (a *adoption) storeInNewBallot(unstable remote.Copy) (remote.Copy, error) {
 	adopted.Version.RecordBallot = ballot
 	request := remote.NewStoreRequest(a.clusterMap, a.record, adopted)
 	request.IsRecovery = a.isRecovery
-	writeQuorum := a.clusterMap.Thresholds().WriteQuorum
-	isStored := func(replies []*wire.Reply) bool { return countReplies(replies) >= writeQuorum }
-	if !isStored(a.callMembers(request, isStored, 0)) {
-		return remote.Copy{}, fmt.Errorf("%w: fewer than %d members stored version %s in ballot %s",
-			errNoWriteQuorum, writeQuorum, adopted.Version, ballot)
-	}
+	a.callMembers(request)
 	return adopted, nil
 }
 
 // prepareBallot returns a ballot above that of version, which a write quorum has promised and in which a.rule holds.
+// While attempts remain, it requires the promise of every member that answers, because liars may refuse the Store.
 func (a *adoption) prepareBallot(version wire.Version) (wire.RecordBallot, error) {
 	thresholds := a.clusterMap.Thresholds()
 	ballot := wire.SelectHigherBallot(version.RecordBallot, wire.RecordBallot{Term: max(a.minTerm, wire.FirstTerm)})
-	checkReplies := func(replies []*wire.Reply) error {
-		pages, count := selectPromisedPages(replies, ballot)
-		switch {
-		case count < thresholds.WriteQuorum:
-			return fmt.Errorf("%w: %d members promised ballot %s, expected at least %d", errNoWriteQuorum, count, ballot, thresholds.WriteQuorum)
-		case !a.rule(pages, version):
-			return errHigherVersion
-		}
-		return nil
-	}
-	isPrepared := func(replies []*wire.Reply) bool { return checkReplies(replies) == nil }
 	for attempt := 1; ; attempt++ {
 		ballot = wire.RecordBallot{Term: ballot.Term, Round: ballot.Round + 1, Nonce: max(a.env.Random(), 1)}
-		request := &wire.Request{Kind: wire.KindPrepare, Map: a.clusterMap.ID(), Record: a.record, Minimum: ballot}
-		replies := a.callMembers(request, isPrepared, time.Duration(attempt-1)*remote.SilenceTimeout)
-		err := checkReplies(replies)
-		if err == nil || attempt == maxPrepareCount || countReplies(replies) < thresholds.WriteQuorum {
-			return ballot, err
+		replies := a.callMembers(&wire.Request{Kind: wire.KindPrepare, Map: a.clusterMap.ID(), Record: a.record, Minimum: ballot})
+		var pages promisedPages
+		var promises []wire.RecordBallot
+		for _, reply := range replies {
+			promises = append(promises, reply.Promise)
+			if reply.Promise == ballot {
+				pages = append(pages, reply)
+			}
 		}
-		ballot = register.ComputeContention(listPromises(replies), ballot, thresholds).Highest
+		switch {
+		case len(pages) < len(replies) && attempt < maxPrepareCount:
+			ballot = register.ComputeContention(promises, ballot, thresholds).Highest
+		case len(pages) < thresholds.WriteQuorum:
+			return ballot, fmt.Errorf("%w: %d members promised ballot %s, expected at least %d",
+				errNoWriteQuorum, len(pages), ballot, thresholds.WriteQuorum)
+		case !a.rule(pages, version):
+			return ballot, errHigherVersion
+		default:
+			return ballot, nil
+		}
 	}
 }
 
-// callMembers returns each member's reply or nil. Once a write quorum has answered, it waits at most gracePeriod.
-func (a *adoption) callMembers(request *wire.Request, isComplete func([]*wire.Reply) bool, gracePeriod time.Duration) []*wire.Reply {
-	replies := make([]*wire.Reply, len(a.members))
+// callMembers returns the replies of the members that have executed request.
+func (a *adoption) callMembers(request *wire.Request) (replies []*wire.Reply) {
 	a.RunFanOut(remote.FanOut{
-		Servers:      a.members,
-		GetRequest:   func(int) *wire.Request { return new(*request) },
-		HandleReply:  func(index int, reply *wire.Reply) { replies[index] = reply },
-		IsComplete:   func() bool { return isComplete(replies) },
-		IsSufficient: func() bool { return countReplies(replies) >= a.clusterMap.Thresholds().WriteQuorum },
-		GracePeriod:  gracePeriod,
+		Servers:    a.members,
+		GetRequest: func(int) *wire.Request { return new(*request) },
+		HandleReply: func(_ int, reply *wire.Reply) {
+			if reply != nil {
+				replies = append(replies, reply)
+			}
+		},
+		IsSufficient: func() bool { return len(replies) >= a.clusterMap.Thresholds().WriteQuorum },
+		GracePeriod:  remote.CallTimeout,
 	})
 	return replies
-}
-
-func countReplies(replies []*wire.Reply) int { return len(listPromises(replies)) }
-
-func listPromises(replies []*wire.Reply) (promises []wire.RecordBallot) {
-	for _, reply := range replies {
-		if reply != nil {
-			promises = append(promises, reply.Promise)
-		}
-	}
-	return promises
 }

@@ -8,30 +8,18 @@ import (
 
 // This file decides whether a ballot may adopt a version. It does no I/O.
 
-// promisedPages holds each member's reply to a Prepare, or nil unless that member has promised the adopting ballot.
+// promisedPages are the replies to one Prepare that have promised its ballot. Each is from another member.
 type promisedPages []*wire.Reply
 
 // adoptionRule reports whether no version above the adopted one can be chosen below the ballot that pages have promised.
 type adoptionRule func(pages promisedPages, adopted wire.Version) bool
-
-// selectPromisedPages returns the replies that have promised exactly ballot, and their number.
-func selectPromisedPages(replies []*wire.Reply, ballot wire.RecordBallot) (pages promisedPages, count int) {
-	pages = make(promisedPages, len(replies))
-	for member, reply := range replies {
-		if reply != nil && reply.Promise == ballot {
-			pages[member] = reply
-			count++
-		}
-	}
-	return pages, count
-}
 
 // excludesHigherVersions is the adoptionRule of every writer: enough sources exclude each higher version.
 func (r sourceRule) excludesHigherVersions(pages promisedPages, adopted wire.Version) bool {
 	isExcluded := func(excludes func(*wire.Reply) bool) bool {
 		var sources tally
 		for _, page := range pages {
-			if page != nil && excludes(page) {
+			if excludes(page) {
 				sources.add(page.State, true)
 			}
 		}
@@ -42,9 +30,6 @@ func (r sourceRule) excludesHigherVersions(pages promisedPages, adopted wire.Ver
 		return reachesAdopted && !adopted.Less(page.Committed)
 	}
 	for _, lister := range pages {
-		if lister == nil {
-			continue
-		}
 		for _, listed := range lister.Versions {
 			excludesListed := func(page *wire.Reply) bool { return listsAllHigher(page) && !slices.Contains(page.Versions, listed) }
 			if adopted.Less(listed) && !isExcluded(excludesListed) {
@@ -55,9 +40,13 @@ func (r sourceRule) excludesHigherVersions(pages promisedPages, adopted wire.Ver
 	return isExcluded(listsAllHigher) // This covers the versions that no page lists.
 }
 
-// listsNoHigherVersion is the adoptionRule of a recovery that has too few sources, and may therefore lose writes.
-func listsNoHigherVersion(pages promisedPages, adopted wire.Version) bool {
+// replacesAnyVersion is the adoptionRule of the administrator's choice for a suspended record.
+func replacesAnyVersion(promisedPages, wire.Version) bool { return true }
+
+// listsNoNewerVersion is the adoptionRule of a recovery that has too few sources, and may therefore lose writes.
+func (g *groupSurvey) listsNoNewerVersion(pages promisedPages, adopted wire.Version) bool {
+	isNewer := func(listed wire.Version) bool { return adopted.Less(listed) && !g.isOutranked(listed, adopted) }
 	return !slices.ContainsFunc(pages, func(page *wire.Reply) bool {
-		return page != nil && (adopted.Less(page.Committed) || slices.ContainsFunc(page.Versions, adopted.Less))
+		return isNewer(page.Committed) || slices.ContainsFunc(page.Versions, isNewer)
 	})
 }

@@ -206,10 +206,9 @@ func (r *recovery) startEpoch(partitions []uint32, edit func(next *cluster.Map))
 	if err != nil {
 		return err
 	}
+	earlier := r.survey
 	r.restartSurvey()
-	if r.clusterMap.Recovery.TermEpoch > r.firstMap.Epoch {
-		r.setLowestFloors(partitions)
-	}
+	r.setFloorsOfNewTerm(partitions, earlier)
 	return nil
 }
 

@@ -35,6 +35,8 @@ type recordOutcome struct {
 	verdict  Verdict
 	inactive quorum.Set // members on which the record is not active
 	ahead    quorum.Set // those of them that may have a dropped version
+	// outranksOthers means that servers list older values in higher ballots, so version needs a new ballot.
+	outranksOthers bool
 	// claims are the highest versions that the servers list, if the verdict is VerdictUndecided.
 	claims []wire.Version
 }
@@ -183,7 +185,7 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) 
 		}
 	}
 	if p.awaitsRestore() && p.needsVerdict(outcome.inactive) {
-		c = c.withoutSources()
+		c, outcome.outranksOthers = p.omitOutrankedVersions(c.withoutSources(), outcome.version)
 	}
 	outcome.verdict = p.judgeVersion(c, outcome.version)
 	if outcome.verdict == VerdictUndecided {
@@ -227,10 +229,10 @@ func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, select
 	if !p.clusterMap.UsesBallots() {
 		return p.storeOnGroup(c, outcome.record, selected)
 	}
-	if !p.isKnownStable(c, selected.Version) {
+	if !p.isKnownStable(c, selected.Version) || outcome.outranksOthers {
 		rule := p.getSourceRule().excludesHigherVersions
 		if outcome.verdict == VerdictMayBeStale {
-			rule = listsNoHigherVersion
+			rule = p.listsNoNewerVersion
 		}
 		if selected, err = p.chooseInNewBallot(outcome.record, selected, rule); err != nil {
 			return 0, err

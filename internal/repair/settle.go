@@ -47,7 +47,8 @@ func Settle(env remote.Environment, ids []wire.RecordID, options SettleOptions) 
 		}
 	}
 	var suspensions []*suspension
-	err := runSettlements(env, sequences, options, func(s *settlement) error {
+	first := startSurvey(env, nil)
+	err := first.runSettlements(sequences, options, func(s *settlement) error {
 		err := s.run()
 		if errors.Is(err, errNeedsSuspension) {
 			suspensions = append(suspensions, &suspension{record: s.record, vouched: s.findHighestVouched(getCopies(s.pages, s.record))})
@@ -55,15 +56,14 @@ func Settle(env remote.Environment, ids []wire.RecordID, options SettleOptions) 
 		return err
 	})
 	for batch := range slices.Chunk(suspensions, suspensionBatchSize) {
-		err = errors.Join(err, settleBatch(env, batch, options))
+		err = errors.Join(err, settleBatch(first, batch, options))
 	}
 	return err
 }
 
-// runSettlements calls settle for each ID, in one survey. The IDs of a sequence
+// runSettlements calls settle for each ID. The IDs of a sequence
 // may belong to one record, so they take turns, and an error ends the sequence.
-func runSettlements(env remote.Environment, sequences [][]wire.RecordID, options SettleOptions, settle func(*settlement) error) error {
-	s := startSurvey(env, nil)
+func (s *survey) runSettlements(sequences [][]wire.RecordID, options SettleOptions, settle func(*settlement) error) error {
 	failedIDs, err := s.mergeRevocations()
 	if err != nil && len(failedIDs) == 0 {
 		return err
@@ -95,7 +95,7 @@ func runSettlements(env remote.Environment, sequences [][]wire.RecordID, options
 		}
 	}
 	downloadErr := err
-	err = task.RunEach(task.NewSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
+	err = task.RunEach(task.NewSemaphore(s.env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
 		settleSequence(sequence)
 		return nil
 	})
@@ -154,7 +154,7 @@ func (s *settlement) settleRecord() (wire.Version, error) {
 	if err != nil {
 		return version, err
 	}
-	return version, s.giveUpRegisters(registerIDs)
+	return version, s.fenceFrozenRegisters(registerIDs, version)
 }
 
 // rewriteRecord writes the value of current again, although a vote has decided it. An interrupted
@@ -213,14 +213,20 @@ func (s *settlement) decideByVote(id wire.RecordID) (remote.Copy, error) {
 		return remote.Copy{}, errUndecided
 	}
 	decided := remote.NewCopy(result)
-	// The read may have missed replies that the listings have. With ballots, only a stable version may be copied.
-	if decided.Version.Less(vouched) && (s.isKnownStable(c, vouched) || !s.clusterMap.UsesBallots()) {
+	needsBallot := s.clusterMap.UsesBallots() && !s.isKnownStable(c, vouched)
+	// The read may have missed replies that the listings have. A write in flight is left to its writer.
+	if decided.Version.Less(vouched) && (readErr != nil || !needsBallot) {
 		if fetched, isFound := s.fetchCopy(c, id, vouched); isFound {
 			decided = fetched
+		} else if readErr != nil {
+			return remote.Copy{}, errUndecided
 		}
 	}
-	if readErr != nil && decided.Version != vouched {
-		return remote.Copy{}, errUndecided
+	if readErr != nil && needsBallot {
+		var err error
+		if decided, err = s.chooseInNewBallot(id, decided, s.getSourceRule().excludesHigherVersions); err != nil {
+			return remote.Copy{}, errors.Join(errUndecided, err)
+		}
 	}
 	return decided, s.storeAndActivate(id, decided)
 }

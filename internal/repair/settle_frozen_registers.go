@@ -25,18 +25,16 @@ func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID, err er
 	return undecided, nil
 }
 
-// giveUpRegisters activates ids with their highest versions that are known to be stable. The record has been
-// written before, so its request table already says that the outcome of every earlier request is unknown.
-func (s *settlement) giveUpRegisters(ids []wire.RecordID) error {
+// fenceFrozenRegisters replaces the versions of ids. The record has just been written as settled,
+// so its request table already says that the outcome of every earlier request is unknown.
+func (s *settlement) fenceFrozenRegisters(ids []wire.RecordID, settled wire.Version) error {
 	for _, id := range ids {
-		c := getCopies(s.pages, id)
-		var stable remote.Copy
-		for _, version := range findVouchedVersions(c, s.Vouch) {
-			if s.isKnownStable(c, version) {
-				stable, _ = s.fetchCopy(c, id, version)
-			}
+		fence := conditional.NewFence(s.record, id, settled.Counter)
+		chosen, err := s.chooseInNewBallot(id, remote.Copy{Version: fence.Version, Value: fence.Value}, replacesAnyVersion)
+		if err != nil {
+			return err
 		}
-		if err := s.storeAndActivate(id, stable); err != nil {
+		if err := s.storeAndActivate(id, chosen); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // Settle writes a record only while the signed map suspends it. No client's operation completes meanwhile, none
@@ -36,15 +35,19 @@ type suspension struct {
 func (s *suspension) canResume() bool { return s.isSettled || !s.wasInterrupted && !s.hasWritten }
 
 // settleBatch suspends the records, settles them, and resumes those for which that is safe.
-func settleBatch(env remote.Environment, batch []*suspension, options SettleOptions) error {
+func settleBatch(first *survey, batch []*suspension, options SettleOptions) error {
 	if err := options.Publish(func(next *cluster.Map) error { return suspendRecords(next, batch) }); err != nil {
 		return fmt.Errorf("suspend %d records: %w", len(batch), err)
 	}
 	var sequences [][]wire.RecordID
+	var partitions []uint32
 	for _, s := range batch {
 		sequences = append(sequences, []wire.RecordID{s.record})
+		partitions = append(partitions, first.clusterMap.GetPartition(s.record))
 	}
-	settleErr := runSettlements(env, sequences, options, func(s *settlement) error {
+	suspended := startSurvey(first.env, nil)
+	suspended.setFloorsOfNewTerm(partitions, first)
+	settleErr := suspended.runSettlements(sequences, options, func(s *settlement) error {
 		s.suspension = batch[slices.IndexFunc(batch, func(other *suspension) bool { return other.record == s.record })]
 		return s.runSuspended()
 	})

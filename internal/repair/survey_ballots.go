@@ -35,20 +35,26 @@ func (g *groupSurvey) installOnGroup(c copies, record wire.RecordID, stable remo
 	return holders
 }
 
+// maxBallotCount allows for ballots that a concurrent advance of the term has preempted on some members.
+const maxBallotCount = 3
+
 // chooseInNewBallot returns proposal with a new ballot, once that version is stable.
 func (g *groupSurvey) chooseInNewBallot(record wire.RecordID, proposal remote.Copy, rule adoptionRule) (remote.Copy, error) {
 	attempt := adoption{
 		Replicator: g.Replicator, clusterMap: g.clusterMap, record: record, rule: rule,
 		minTerm: g.clusterMap.Recovery.MinTerm(), isRecovery: g.isRecovery,
 	}
-	for _, member := range g.servers[:g.GroupSize] {
-		if g.hasKeptBootID(member.ID) {
+	for index, member := range g.servers[:g.GroupSize] {
+		if g.hasConfirmedMap(member.ID) && g.isParticipant(index) {
 			attempt.members = append(attempt.members, member)
 		}
 	}
-	chosen, err := attempt.storeInNewBallot(proposal)
-	if err == nil && !g.confirmInspections(record, chosen.Version) {
-		err = fmt.Errorf("%w: fewer than %d members confirmed version %s", errNoWriteQuorum, g.WriteQuorum, chosen.Version)
+	for range maxBallotCount {
+		var err error
+		proposal, err = attempt.storeInNewBallot(proposal)
+		if err != nil || g.confirmInspections(record, proposal.Version) {
+			return proposal, err
+		}
 	}
-	return chosen, err
+	return proposal, fmt.Errorf("%w: fewer than %d members confirmed version %s", errNoWriteQuorum, g.WriteQuorum, proposal.Version)
 }

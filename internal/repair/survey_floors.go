@@ -22,7 +22,7 @@ func SetInitialFloors(env remote.Environment) {
 	for index := range partitions {
 		partitions[index] = uint32(index)
 	}
-	s.setLowestFloors(partitions)
+	s.setLowestFloors(partitions, s)
 }
 
 // skipExistingTerms makes the lowest term of next exceed every term that any server has or has lost.
@@ -32,9 +32,16 @@ func skipExistingTerms(next *cluster.Map) {
 	}
 }
 
-// setLowestFloors sets the floors of partitions to the map's lowest term, on each member that has kept its boot ID
-// since before that term existed. Agents supply the floors of the other members, and of those that fail.
-func (s *survey) setLowestFloors(partitions []uint32) {
+// setFloorsOfNewTerm follows a map that the command has signed with skipExistingTerms, after the survey earlier.
+func (s *survey) setFloorsOfNewTerm(partitions []uint32, earlier *survey) {
+	if earlier.clusterMap.UsesBallots() && s.clusterMap.Recovery.TermEpoch > earlier.clusterMap.Epoch {
+		s.setLowestFloors(partitions, earlier)
+	}
+}
+
+// setLowestFloors sets the floors of partitions to the map's lowest term, on each member that still has its boot ID
+// from earlier, a survey from before that term existed. Agents supply the floors of the other members, and of those that fail.
+func (s *survey) setLowestFloors(partitions []uint32, earlier *survey) {
 	servers := s.clusterMap.Servers
 	floors := make([][]wire.PartitionTerm, len(servers))
 	hasMap := make([]bool, len(servers))
@@ -52,18 +59,14 @@ func (s *survey) setLowestFloors(partitions []uint32) {
 	s.RunFanOut(remote.FanOut{
 		Servers: servers,
 		GetRequest: func(index int) *wire.Request {
-			if len(floors[index]) == 0 || !s.hasKeptBootID(servers[index].ID) {
+			bootID, hasBootID := earlier.bootIDs[servers[index].ID]
+			if len(floors[index]) == 0 || !hasMap[index] || !hasBootID {
 				return nil
 			}
-			request := remote.NewSetFloorRequest(s.bootIDs[servers[index].ID], floors[index])
+			request := remote.NewSetFloorRequest(bootID, floors[index])
 			request.Map = s.clusterMap.ID()
 			return request
 		},
 		HandleReply: func(int, *wire.Reply) {},
 	})
-}
-
-// hasKeptBootID reports whether a server has confirmed the survey's map, and has shown only one boot ID during the run.
-func (s *survey) hasKeptBootID(serverID string) bool {
-	return s.hasConfirmedMap(serverID) && !s.hasRestarted[serverID]
 }

@@ -82,3 +82,27 @@ func (c copies) withoutSources() copies {
 	}
 	return discounted
 }
+
+// isOutranked reports whether listed is above selected only through a ballot of the partition's suspension.
+// selected is then the newer value, from disks that have returned after a restore or an earlier recovery.
+func (g *groupSurvey) isOutranked(listed, selected wire.Version) bool {
+	return g.awaitsRestore() && selected.Less(listed) && listed.ETag().Less(selected.ETag()) && g.mayBeProvisional(listed)
+}
+
+// omitOutrankedVersions returns a copy of c without the versions that selected outranks, and whether there were any.
+func (g *groupSurvey) omitOutrankedVersions(c copies, selected wire.Version) (remaining copies, hasOmitted bool) {
+	isOutranked := func(listed wire.Version) bool { return g.isOutranked(listed, selected) }
+	remaining = slices.Clone(c)
+	for index, entry := range c {
+		if entry == nil || !slices.ContainsFunc(listVersions(entry, len(entry.Pending)), isOutranked) {
+			continue
+		}
+		hasOmitted = true
+		remaining[index] = new(*entry)
+		remaining[index].Pending = slices.DeleteFunc(slices.Clone(entry.Pending), isOutranked)
+		if isOutranked(entry.Committed) {
+			remaining[index].Committed = wire.Version{}
+		}
+	}
+	return remaining, hasOmitted
+}

@@ -26,7 +26,8 @@ func (s *script) fillPartition(partition uint32, differingCount int) {
 		r := &record{id: s.initialMap.GetFirstRecordID(partition)}
 		binary.BigEndian.PutUint64(r.id[4:], s.random.Uint64())
 		value, holders := s.createValue(r, 0), s.getGroup(s.initialMap, partition)
-		version, committers := wire.Version{Counter: 1, UnixNano: 1, Digest: sha256.Sum256(value)}, holders
+		version := s.placeInSharedBallot(r.id, wire.Version{Counter: 1, UnixNano: 1, Digest: sha256.Sum256(value)})
+		committers := holders
 		if index < differingCount { // The checker knows only these, so that an agent which copies another record is a violation.
 			holders = drawSample(s.random, holders, s.thresholds.WriteQuorum)
 			committers, s.records = holders[1:], append(s.records, r)

@@ -99,6 +99,8 @@ func (s *script) writeTombstone() {
 func (s *script) prepareWrites(counter uint64, count int) (writes []register.WriteOptions) {
 	for range count {
 		version, value := s.createVersion(s.record, counter, 0)
+		version = s.placeInSharedBallot(s.record.id, version)
+		s.record.writes[len(s.record.writes)-1].version = version
 		writes = append(writes, register.WriteOptions{Version: version, Value: value})
 	}
 	slices.SortFunc(writes, func(a, b register.WriteOptions) int { return a.Version.Compare(b.Version) })
@@ -107,6 +109,10 @@ func (s *script) prepareWrites(counter uint64, count int) (writes []register.Wri
 
 func (s *script) storeVersion(r *record, options register.WriteOptions) wire.Version {
 	s.addGivenVersion(r, options)
+	if s.adminStore.Map().UsesBallots() {
+		store := register.StoreOptions{Version: options.Version, Value: options.Value}
+		return s.waitForResult(s.addClient().newBallotStore(r, store).start(0))
+	}
 	return s.waitForResult(s.addClient().newStore(r, options).start(0))
 }
 

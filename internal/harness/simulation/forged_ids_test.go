@@ -33,7 +33,7 @@ func (s *script) forgeUndecidedIDs(counter uint64, ballot wire.Ballot, ids ...wi
 			}
 			liar.callDirectly(
 				pki.RoleRepair,
-				wire.Request{Kind: wire.KindStore, Record: id, Version: forged.version, Value: forged.value},
+				wire.Request{Kind: wire.KindStore, Record: id, Version: s.placeInSharedBallot(id, forged.version), Value: forged.value},
 			)
 		}
 		s.require(liar.replica.Sync(s.now) == nil, "%s cannot store its forgeries", liar.ID)

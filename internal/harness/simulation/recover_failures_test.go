@@ -120,9 +120,11 @@ func TestRecoverKeepsALargePartitionOfTheLastSurvivors(t *testing.T) {
 	s.skipsMaintenance, s.segmentBytes = true, 1<<24
 	s.restartAllServers()
 	survivor := s.servers[0]
+	survivor.setFirstFloors()
 	for index := range recordCount {
 		id := wire.RecordID{1: byte(index >> 8), 2: byte(index)}
 		stored := forgeWrite(id, 1, nil)
+		stored.version = s.placeInSharedBallot(id, stored.version)
 		survivor.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: id, Version: stored.version, Value: stored.value})
 	}
 	s.require(survivor.replica.Sync(s.now) == nil, "%s cannot store the records", survivor.ID)

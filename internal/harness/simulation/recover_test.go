@@ -177,7 +177,7 @@ func TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite(t *testing.T) {
 	v1 := s.writeToAll()
 	s.startLying(imitateNewest, imitateNewest)
 	s.addRule(dropMessage, func(m message) bool {
-		return m.request.Kind == wire.KindStore && m.request.Record == s.record.id && slices.Contains(s.lagging, m.server)
+		return m.request.Kind.IsUpload() && m.request.Record == s.record.id && slices.Contains(s.lagging, m.server)
 	})
 	s.extendChain(1)
 	s.runFor(time.Second)

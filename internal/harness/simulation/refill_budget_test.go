@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -34,7 +32,7 @@ func (c copyTimes) getDuration() time.Duration { return c[len(c)-1] - c[0] }
 func (s *script) measureRefills(targets ...*server) map[*server]copyTimes {
 	refills := map[*server]copyTimes{}
 	defer s.removeRule(s.addRule(dropMessage, func(m message) bool {
-		if m.reply == nil && m.request.Kind == wire.KindStore {
+		if m.reply == nil && m.request.Kind.IsUpload() {
 			refills[m.server] = append(refills[m.server], s.now)
 		}
 		return false

@@ -27,6 +27,7 @@ func (s *simulation) checkRepairUpload(c *call) {
 	case c.host.role == pki.RoleAdmin && slices.Contains(r.choices, version.ETag()):
 		s.counts[CountSettled]++
 		r.writes = append(r.writes, write{version, c.request.Value})
+	case c.host.role == pki.RoleAdmin && s.getOwner(r.id).isFence(r.id, version.ETag()): // checkStore adds it.
 	default:
 		s.counts[CountAdoptions]++
 		s.checkWriteBack(c.request)
@@ -52,14 +53,17 @@ func (s *server) watchPromises(request *wire.Request) (check func()) {
 	return func() {}
 }
 
+// readPromise uses a Prepare with a cursor, which changes no promise.
+func (s *server) readPromise(id wire.RecordID) wire.RecordBallot {
+	return s.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindPrepare, Record: id, Cursor: wire.MaxVersion}).Promise
+}
+
 func (s *server) recordPromise(id wire.RecordID) {
-	// A Prepare with a cursor reports the promise without changing it.
-	reply := s.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindPrepare, Record: id, Cursor: wire.MaxVersion})
 	if s.highestPromises == nil {
 		s.highestPromises = map[uint32]wire.RecordBallot{}
 	}
 	partition := s.replica.Map().GetPartition(id)
-	s.highestPromises[partition] = wire.SelectHigherBallot(s.highestPromises[partition], reply.Promise)
+	s.highestPromises[partition] = wire.SelectHigherBallot(s.highestPromises[partition], s.readPromise(id))
 }
 
 func (s *server) checkFloor(partition uint32) {
@@ -102,4 +106,20 @@ func (s *simulation) hasEnoughTermSources(partition uint32, servers serverSet) b
 		}
 	}
 	return !latest.UsesBallots() || s.thresholds.HasEnoughSources(counts[wire.TermFloored], counts[wire.TermKept])
+}
+
+// placeInSharedBallot returns version in a shared ballot that every server admits, if the cluster has ballots.
+func (s *simulation) placeInSharedBallot(id wire.RecordID, version wire.Version) wire.Version {
+	if !s.adminStore.Map().UsesBallots() {
+		return version
+	}
+	ballot := wire.RecordBallot{Term: wire.FirstTerm}
+	for _, server := range s.selectServers((*server).isRunning) {
+		ballot = wire.SelectHigherBallot(ballot, server.readPromise(id))
+	}
+	if ballot.IsExclusive() {
+		ballot = wire.RecordBallot{Term: ballot.Term, Round: ballot.Round + 1}
+	}
+	version.RecordBallot = ballot
+	return version
 }

@@ -94,7 +94,7 @@ func TestReturnedDisksOutrankARestoredValue(t *testing.T) {
 	restoreSnapshots(s.servers[:3]...)
 	s.recoverWithoutResuming()
 	state, _ := s.servers[9].readState(s.record.id, pki.RoleRepair)
-	s.require(state.committed == detached, "the recovery has kept %v, expected %v", state.committed, detached)
+	s.require(state.committed.ETag() == detached.ETag(), "the recovery has kept %v, expected %v", state.committed, detached)
 }
 
 // requireDispute requires that no read succeeds, and that settle then offers expected first.

@@ -91,10 +91,15 @@ type link struct {
 	kinds []wire.Kind
 }
 
+// matchesKind lets wire.KindStore match an Install too, which is how repair stores a version under ballots.
+func matchesKind(actual wire.Kind, expected ...wire.Kind) bool {
+	return slices.Contains(expected, actual) || (actual.IsUpload() && slices.Contains(expected, wire.KindStore))
+}
+
 func (s *script) interruptLink(action linkAction, l link) *linkRule {
 	return s.addRule(action, func(m message) bool {
 		return m.reply == nil && (l.from == nil || l.from == m.host) && (l.to == nil || slices.Contains(l.to, m.server)) &&
-			(l.kinds == nil || slices.Contains(l.kinds, m.request.Kind))
+			(l.kinds == nil || matchesKind(m.request.Kind, l.kinds...))
 	})
 }
 
@@ -244,7 +249,7 @@ func installMap(clusterMap *cluster.Map, servers ...*server) {
 func (s *script) collectReplies(server *server, kind wire.Kind) *[]*wire.Reply {
 	var replies []*wire.Reply
 	s.interceptMessage = func(m message) {
-		if m.server == server && m.reply != nil && m.reply.Kind == kind {
+		if m.server == server && m.reply != nil && matchesKind(m.reply.Kind, kind) {
 			replies = append(replies, m.reply)
 		}
 	}

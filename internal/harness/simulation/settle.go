@@ -183,7 +183,7 @@ func (s *simulation) checkStore(c *call) {
 	case id == owner.id && slices.Contains(owner.choices, version):
 		s.counts[CountSettled]++
 		owner.writes = append(owner.writes, write{version, c.request.Value})
-	case c.host.role == pki.RoleAdmin && owner.isFence(id, version):
+	case c.host.role == pki.RoleAdmin && owner.isFence(id, version.ETag()):
 		s.counts[CountFences]++
 		auxiliary := owner.getRegister(id)
 		auxiliary.highestFence = slices.MaxFunc([]wire.Version{auxiliary.highestFence, version}, wire.Version.Compare)
@@ -231,6 +231,7 @@ func (r *run) scheduleUndecidedRegister() {
 		return selectStrategy(c)
 	}
 	r.scheduleFault(faultAt, func() {
+		forged.version = r.placeInSharedBallot(id, forged.version)
 		for _, liar := range r.selectServers(func(s *server) bool { return s.isByzantine && s.isRunning() }) {
 			liar.callDirectly(
 				pki.RoleRepair,

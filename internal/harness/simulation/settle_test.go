@@ -19,6 +19,7 @@ import (
 func (s *script) storeDirectly(r *record, counter uint64, valueBytes int, to ...*server) wire.Version {
 	value := s.createValue(r, valueBytes)
 	version := wire.Version{Counter: counter, UnixNano: 1, Digest: sha256.Sum256(value)}
+	version = s.placeInSharedBallot(r.id, version)
 	r.addBlindWrite(version, value)
 	for _, server := range to {
 		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: r.id, Version: version, Value: value})
@@ -120,7 +121,7 @@ func TestSettleCountsNoConfirmationFromBeforeALostDisk(t *testing.T) {
 func TestSettleWithAStoppedClockCountsNoLostCopy(t *testing.T) {
 	s := newUndecidedScript(t)
 	// An agent would complete the write during the pause.
-	s.addRule(refuseMessage, func(m message) bool { return m.host.role == pki.RoleRepair && m.request.Kind == wire.KindStore })
+	s.addRule(refuseMessage, func(m message) bool { return m.host.role == pki.RoleRepair && m.request.Kind.IsUpload() })
 	s.loseDiskDuringSettle(2 * quorum.AckWindow)
 }
 

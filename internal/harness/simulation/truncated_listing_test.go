@@ -63,7 +63,7 @@ func TestRecoverCountsAnActiveMemberWithATruncatedListingAsASource(t *testing.T)
 			forged := forgeWrite(s.record.id, 100, nil)
 			s.makeByzantine(liar)
 			liar.isLying = false
-			liar.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: forged.version, Value: forged.value})
+			liar.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: s.placeInSharedBallot(s.record.id, forged.version), Value: forged.value})
 			s.require(liar.replica.Sync(s.now) == nil, "%s cannot store the forgery", liar.ID)
 		}
 		summary, err := s.runRecoverForSummary()

@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
 )
@@ -228,4 +229,14 @@ func checkRecording(ctx context.Context, plan *load.Plan, recording load.Recordi
 		return fmt.Errorf("check result is %+v, expected a linearizable history of at least %d operations", result, minOperationCount)
 	}
 	return nil
+}
+
+// placeInSharedBallot returns version in a shared ballot that the first server admits, if the cluster has ballots.
+func (f fixture) placeInSharedBallot(connection *daemon.Connection, record wire.RecordID, version wire.Version) wire.Version {
+	if f.Map().UsesBallots() {
+		reply, err := callServer(connection, f.Servers[0], wire.Request{Kind: wire.KindPrepare, Record: record, Cursor: wire.MaxVersion})
+		f.requireSuccess(err)
+		version.RecordBallot = wire.RecordBallot{Term: reply.Promise.Term, Round: reply.Promise.Round + 1}
+	}
+	return version
 }

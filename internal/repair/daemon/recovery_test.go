@@ -222,6 +222,7 @@ func (f fixture) storeDirectly(key, value string, servers ...*devcluster.Process
 	f.requireSuccess(err)
 	record := keyring.GetRecordID(key)
 	version, stored := keyring.Seal(record, 100, 1, envelope.Plaintext{Key: key, Writer: "crashed", Value: []byte(value)})
+	version = f.placeInSharedBallot(connection, record, version)
 	for _, process := range servers {
 		_, err := callServer(connection, process, wire.Request{Kind: wire.KindStore, Record: record, Version: version, Value: stored})
 		f.requireSuccess(err)
