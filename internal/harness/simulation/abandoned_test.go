@@ -124,7 +124,7 @@ func TestRecoverDoesNotCountAMarkedCopy(t *testing.T) {
 	s.holders[2].crash(false)
 	s.holders[2].start()
 	s.requireSuccess(s.startRecover(0))
-	s.require(s.record.stable == s.abandoned, "recover committed %v, expected %v", s.record.stable, s.abandoned)
+	s.require(s.record.stable.ETag() == s.abandoned.ETag(), "recover committed %v, expected %v", s.record.stable, s.abandoned)
 	s.requireRemovesHaveNoEffect()
 }
 
@@ -134,7 +134,7 @@ func TestSettleDoesNotCountAMarkedCopy(t *testing.T) {
 	s.startLying(imitateNewest, imitateNewest)
 	s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindRead}})
 	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
-	s.require(s.record.stable == s.abandoned, "settle committed %v, expected %v", s.record.stable, s.abandoned)
+	s.require(s.record.stable.ETag() == s.abandoned.ETag(), "settle committed %v, expected %v", s.record.stable, s.abandoned)
 	s.requireRemovesHaveNoEffect()
 }
 

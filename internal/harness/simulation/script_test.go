@@ -51,7 +51,11 @@ func newDefaultSizeScript(t *testing.T) *script {
 
 // newScriptWithTopology assigns the servers no roles.
 func newScriptWithTopology(t *testing.T, layout topology) *script {
-	return newScriptWithOptions(t, layout, Options{Ballots: Ballots(*scriptBallots)})
+	ballots := Ballots(*scriptBallots)
+	if strings.HasPrefix(t.Name(), "TestRepairScriptsPassWithBallots/") {
+		ballots = BallotsFromStart
+	}
+	return newScriptWithOptions(t, layout, Options{Ballots: ballots})
 }
 
 func newScriptWithOptions(t *testing.T, layout topology, options Options) *script {
