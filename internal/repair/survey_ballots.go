@@ -52,7 +52,7 @@ func (g *groupSurvey) chooseInNewBallot(record wire.RecordID, proposal remote.Co
 	for range maxBallotCount {
 		var err error
 		proposal, err = attempt.storeInNewBallot(proposal)
-		if err != nil || g.confirmInspections(record, proposal.Version) {
+		if err != nil || g.confirmWriteQuorum(record, proposal.Version) {
 			return proposal, err
 		}
 	}

@@ -43,3 +43,21 @@ func (g *groupSurvey) confirmInspections(record wire.RecordID, version wire.Vers
 func countsAsHolder(reply *wire.Reply, version wire.Version) bool {
 	return acceptor.IsCoveredByCommit(&version, &reply.Committed) || (len(reply.Versions) > 0 && reply.Marked == 0)
 }
+
+// confirmWriteQuorum reports whether a write quorum lists version within one acknowledgement window, or two round trips.
+// The acknowledgements themselves do not show that, because sending a large value can outlast the window.
+func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Version) bool {
+	isAtQuorum := func(pages []*wire.Reply) bool {
+		c := getCopies(pages, record)
+		return len(g.selectIDs(func(index int) bool {
+			return index < g.GroupSize && g.isParticipant(index) && c.holdsUnmarked(index, version)
+		})) >= g.WriteQuorum
+	}
+	expiresAt := g.env.Now() + max(quorum.AckWindow, 2*g.GetMinRoundTrip())
+	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt && g.confirmInspections(record, version)
+}
+
+// holdsUnmarked reports whether the server counts toward a write quorum of version. A marked version may be removed at any time.
+func (c copies) holdsUnmarked(index int, version wire.Version) bool {
+	return c.holds(index, version) && !slices.Contains(c[index].Marked, version)
+}

@@ -38,13 +38,19 @@ func TestCatchUpAdoptsAnExcludedVersionInANewBallot(t *testing.T) {
 	competitor.requireConflict()
 }
 
+// The competitor's version is above the unstable one, and liars vouch for it once the recovery has ended.
 func TestRecoverAdoptsAnExcludedVersionInANewBallot(t *testing.T) {
 	s := newWriteScript(t, BallotsFromStart)
 	unstable, competitor := s.excludeUnstableEdit()
+	s.interruptLink(dropMessage, link{from: competitor.host, to: s.servers[:8]})
+	competitor.resume("")
+	s.runFor(time.Second)
+	competitor.host.stop()
 	wipeDisks(s.lagging[0])
 	s.recoverWithoutResuming()
 	s.requireETag(unstable)
-	competitor.requireConflict()
+	s.startLying(imitateNewest, imitateNewest)
+	s.runUpdate()
 }
 
 // Four old disks are beyond the fault model. With the two members that lag, they exclude an acknowledged edit.

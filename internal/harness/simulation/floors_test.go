@@ -84,6 +84,21 @@ func TestWipedAndOldDisksDoNotLowerAFloor(t *testing.T) {
 	s.waitUntil("both servers have floors", haveFloors(s.holders[:2]...))
 }
 
+func TestFloorUsesOnlyReportsFromAfterTheRestart(t *testing.T) {
+	s := newWriteScript(t, BallotsFromStart)
+	agent := s.startDefaultAgent()
+	s.runFor(2 * time.Second)
+	hidden := s.interruptLink(dropMessage, link{from: agent, to: s.servers[1:10]})
+	for term := range uint64(6) {
+		advanceDirectly(wire.FirstTerm+term, s.servers[:10]...)
+	}
+	s.runUpdate()
+	wipeDisks(s.servers[0])
+	s.runFor(3 * time.Second)
+	s.removeRule(hidden)
+	s.waitUntil("the server has a floor", haveFloors(s.servers[0]))
+}
+
 func TestWritesResumeWithReadsAfterAPowerLoss(t *testing.T) {
 	s := newWriteScript(t, BallotsFromStart)
 	s.runUpdate()

@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 

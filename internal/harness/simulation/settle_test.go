@@ -128,11 +128,7 @@ func TestSettleWithAStoppedClockCountsNoLostCopy(t *testing.T) {
 func (s *script) loseDiskDuringSettle(stoppedTime time.Duration) {
 	settle := s.startSettle(chooseLowest, s.record.id)
 	delay := s.addRule(holdMessage, func(m message) bool {
-		isConfirmation := m.request.Kind == wire.KindList && m.request.Control.Limit == 1
-		if s.ballots != BallotsOff {
-			isConfirmation = m.request.Kind == wire.KindFetch && m.request.AsksInspections
-		}
-		return m.host == settle.host && m.server == s.holders[0] && isConfirmation
+		return m.host == settle.host && m.server == s.holders[0] && m.request.Kind == wire.KindList && m.request.Control.Limit == 1
 	})
 	s.waitUntil("settle confirms its write", func() bool { return len(delay.held) > 0 })
 	s.runFor(quorum.AckWindow / 10)

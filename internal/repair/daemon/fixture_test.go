@@ -38,7 +38,9 @@ type fixture struct {
 
 func startFixture(t *testing.T, partitionCount, agentCount int) fixture {
 	t.Parallel()
-	return fixture{t, clustertest.Start(t, devcluster.Options{PartitionCount: partitionCount, RepairAgentCount: agentCount})}
+	options := devcluster.Options{PartitionCount: partitionCount, RepairAgentCount: agentCount}
+	options.UsesBallots = strings.HasPrefix(t.Name(), ballotsTestName)
+	return fixture{t, clustertest.Start(t, options)}
 }
 
 func (f fixture) requireSuccess(err error) {

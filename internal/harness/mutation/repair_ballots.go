@@ -1,0 +1,57 @@
+package mutation
+
+// These mutations break the rules of agents, settle and recover under ballots.
+func init() {
+	for index := range repairBallotMutations {
+		repairBallotMutations[index].TestPackage = simulationPackage
+		repairBallotMutations[index].NeedsSchedule = true
+	}
+	addBallotMutations("internal", repairBallotMutations)
+}
+
+var repairBallotMutations = []Mutation{
+	{
+		Name: "interrupted-advance-remains", File: "repair/terms/partition.go", Test: "TestAgentCompletesAnInterruptedAdvance",
+		Old: "if current.isInterrupted {", New: "if false {",
+	},
+	{
+		Name: "advances-are-unlimited", File: "repair/terms/partition.go", Test: "TestAgentAdvancesAPartitionAtMostOnceASecond",
+		Old: "isDeferred = now < p.nextAdvanceAt", New: "isDeferred = false",
+	},
+	{
+		Name: "floor-uses-earlier-reports", File: "repair/terms/partition.go", Test: "TestFloorUsesOnlyReportsFromAfterTheRestart",
+		Old: "p.appendReports(buffer[:0], m.needsFloorAfter)", New: "p.appendReports(buffer[:0], 0)",
+	},
+	{
+		Name: "new-member-needs-no-fence", File: "repair/terms/keeper.go", Test: "TestNewMemberGetsItsFloorOnlyAfterTheFence",
+		Old: "remote.FindJoiningMember(clusterMap, index)", New: "remote.NoMember",
+	},
+	{
+		Name: "promises-are-never-freed", File: "repair/terms/requests.go", Test: "TestHigherFloorFreesThePromisesOfFailedWrites",
+		Old: "wire.MaxPromiseCount / 2", New: "wire.MaxPromiseCount * 2",
+	},
+	{
+		Name: "change-needs-no-floors", File: "admin/membership/guards.go", Test: "TestChangeReplacesNoMemberOfAGroupWithoutFloors",
+		Old: "if lacksFloors[partition] {", New: "if lacksFloors[partition] && false {",
+	},
+	{
+		Name: "recover-keeps-terms", File: "repair/survey_floors.go", Test: "TestRecoverReplacesLostTermsWithoutASuspension",
+		Old: "if next.UsesBallots() {", New: "if false {",
+	},
+	{
+		Name: "catch-up-adopts-nothing", File: "repair/catchup_pass.go", Test: "TestCatchUpKeepsAnAcknowledgedEditThatSeveralOldDisksExclude",
+		Old: "} else if rule.RecoveringSources &&", New: "} else if false &&",
+	},
+	{
+		Name: "recover-installs-unstable-version", File: "repair/recover_partition.go", Test: "TestRecoverAdoptsAnExcludedVersionInANewBallot",
+		Old: "!p.isKnownStable(c, selected.Version) || ", New: "",
+	},
+	{
+		Name: "adoption-ignores-higher-versions", File: "repair/adoption.go", Test: "TestRecoverAdoptsNoVersionThatAnEditHasReplacedSinceItsListing",
+		Old: "case !a.rule(pages, version):", New: "case false:",
+	},
+	{
+		Name: "restore-outranks-returned-disks", File: "repair/survey_sources.go", Test: "TestRepairScriptsPassWithBallots",
+		Old: "cluster.GetTermEpoch(version.RecordBallot.Term) > g.earlier.ResumedEpoch", New: "cluster.GetTermEpoch(0) > 0",
+	},
+}

@@ -1,0 +1,68 @@
+package daemon_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/devcluster"
+)
+
+// ballotsTestName makes startFixture give ballots to the clusters of that test's subtests.
+const ballotsTestName = "TestRecoveryWithBallots"
+
+func TestRecoveryWithBallots(t *testing.T) {
+	t.Parallel()
+	t.Run("restarts and lost disks under load", TestServersRecoverUnderLoad)
+	t.Run("recover and settle", TestRecoverListsAndRestoresTheSurvivingRecords)
+}
+
+// The backup has the request's effect, and the restored record has a lower version than the request expected.
+func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T) {
+	const key = "medications"
+	t.Parallel()
+	f := fixture{t, clustertest.Start(t, devcluster.Options{PartitionCount: 4, RepairAgentCount: 1, UsesBallots: true})}
+	client := f.openClient(f.ClientConfigPath())
+	var request maskstore.WriteRequest
+	var current maskstore.Version
+	runEdits := func(prefix string, count int) {
+		for index := range count {
+			id := fmt.Sprint(prefix, index)
+			request = maskstore.WriteRequest{Key: key, Change: maskstore.SetValue([]byte(id)), IfVersion: new(current), RequestID: id}
+			var err error
+			current, err = client.Write(t.Context(), request)
+			f.requireSuccess(err)
+		}
+	}
+	runEdits("before-", 5)
+	repeated, backupPath := request, filepath.Join(t.TempDir(), "backup")
+	requireUnknownOutcome := func() {
+		t.Helper()
+		if _, err := client.Write(t.Context(), repeated); !errors.Is(err, maskstore.ErrOutcomeUnknown) {
+			t.Fatalf("the repeated request returned %v, expected %v", err, maskstore.ErrOutcomeUnknown)
+		}
+	}
+	f.runAdminCommand("export", "--output", backupPath)
+
+	f.wipeServers(f.Servers...)
+	for _, process := range f.Servers {
+		f.requireSuccess(process.Start())
+	}
+	f.waitUntil(func() error { return f.newAdminCommand("recover", "--allow-missing-records").Run() })
+	f.runAdminCommand("restore", backupPath)
+	f.requireValue(client, key, "before-4")
+	requireUnknownOutcome()
+
+	restored, err := client.Get(t.Context(), key)
+	f.requireSuccess(err)
+	current = restored.Version
+	runEdits("after-", 10)
+	requireUnknownOutcome()
+	current, err = client.Put(t.Context(), key, []byte("unconditional"))
+	f.requireSuccess(err)
+	requireUnknownOutcome()
+	runEdits("beyond the table's capacity-", 2000)
+}
