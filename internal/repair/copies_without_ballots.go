@@ -114,4 +114,3 @@ func (g *groupSurvey) commitOnGroup(c copies, record wire.RecordID, version wire
 	})
 	return holders, err
 }
-

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"slices"
+
 	"pickett.example/maskstore/internal/protocol/acceptor"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"

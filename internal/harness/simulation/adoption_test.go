@@ -68,7 +68,7 @@ func TestCatchUpKeepsAnAcknowledgedEditThatSeveralOldDisksExclude(t *testing.T) 
 	s.record.floor = earlier // The catch-up's first read is stale. The checker still requires the edit on active servers.
 	s.restartAllServers()
 	s.interruptLink(dropMessage, link{from: s.startDefaultAgent(), to: current, kinds: []wire.Kind{wire.KindRead}})
-	s.waitUntil("a server with an old disk is active", s.isServing(old...))
+	s.waitUntil("the catch-up has used its read", func() bool { return s.counts[CountAdoptions] > 0 || s.isServing(old...)() })
 	s.requireRecovery(edit)
 }
 

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // ballotsTestName makes startFixture give ballots to the clusters of that test's subtests.
@@ -45,7 +47,7 @@ func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T
 			t.Fatalf("the repeated request returned %v, expected %v", err, maskstore.ErrOutcomeUnknown)
 		}
 	}
-	f.runAdminCommand("export", "--output", backupPath)
+	f.runAdminCommand("export", backupPath)
 
 	f.wipeServers(f.Servers...)
 	for _, process := range f.Servers {
@@ -65,4 +67,23 @@ func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T
 	f.requireSuccess(err)
 	requireUnknownOutcome()
 	runEdits("beyond the table's capacity-", 2000)
+}
+
+func TestRestoreFencesAnInterruptedWriteOfAnIdenticalRecord(t *testing.T) {
+	const key = "allergies"
+	t.Parallel()
+	f := fixture{t, clustertest.Start(t, devcluster.Options{PartitionCount: 4, RepairAgentCount: 1, UsesBallots: true})}
+	client, backupPath := f.openClient(f.ClientConfigPath()), filepath.Join(t.TempDir(), "backup")
+	expected, err := client.Put(t.Context(), key, []byte("penicillin"))
+	f.requireSuccess(err)
+	f.runAdminCommand("export", backupPath)
+	record := f.storeDirectly(key, "interrupted", f.Servers[:2]...)
+
+	f.runAdminCommand("restore", backupPath)
+	connection, _ := f.connectAdmin()
+	reply, err := callServer(connection, f.Servers[0], wire.Request{Kind: wire.KindRead, Record: record})
+	f.requireSuccess(err)
+	if highest := slices.MaxFunc(append(reply.Versions, reply.Committed), wire.Version.Compare); highest.String() != expected.String() {
+		t.Errorf("the highest version is %v, expected %v in a ballot above the interrupted write", highest, expected)
+	}
 }
