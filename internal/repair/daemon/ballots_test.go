@@ -78,12 +78,22 @@ func TestRestoreFencesAnInterruptedWriteOfAnIdenticalRecord(t *testing.T) {
 	f.requireSuccess(err)
 	f.runAdminCommand("export", backupPath)
 	record := f.storeDirectly(key, "interrupted", f.Servers[:2]...)
+	connection, _ := f.connectAdmin()
+	readHighest := func(process *devcluster.Process) wire.Version {
+		reply, err := callServer(connection, process, wire.Request{Kind: wire.KindRead, Record: record})
+		f.requireSuccess(err)
+		return slices.MaxFunc(append(reply.Versions, reply.Committed), wire.Version.Compare)
+	}
+	interrupted := readHighest(f.Servers[0])
 
 	f.runAdminCommand("restore", backupPath)
-	connection, _ := f.connectAdmin()
-	reply, err := callServer(connection, f.Servers[0], wire.Request{Kind: wire.KindRead, Record: record})
-	f.requireSuccess(err)
-	if highest := slices.MaxFunc(append(reply.Versions, reply.Committed), wire.Version.Compare); highest.String() != expected.String() {
-		t.Errorf("the highest version is %v, expected %v in a ballot above the interrupted write", highest, expected)
+	fencedCount := 0
+	for _, process := range f.Servers {
+		if highest := readHighest(process); interrupted.Less(highest) && highest.String() == expected.String() {
+			fencedCount++
+		}
+	}
+	if fencedCount < f.Map().Thresholds().WriteQuorum {
+		t.Errorf("%d servers have %v in a ballot above the interrupted write, expected a write quorum", fencedCount, expected)
 	}
 }
