@@ -143,8 +143,8 @@ func (m *bindingModel) runCommand(source *bindingSource, action string, command 
 			result, err = command()
 		}
 	}
-	m.t.Logf("%s: %s with the charts %v: run %s, error %v, conflicts %v",
-		source.name, action, source.charts, result.RunID, err, m.listOpenConflicts(source.name))
+	m.t.Logf("%s: %s with the charts %v: run %s, error %v, %d conflicts",
+		source.name, action, source.charts, result.RunID, err, result.ConflictCount)
 	if result.RunID != "" && !slices.Contains(source.runIDs, result.RunID) {
 		source.runIDs = append(source.runIDs, result.RunID)
 	}
@@ -163,7 +163,8 @@ var modelRefusalPattern = regexp.MustCompile(
 func (m *bindingModel) runImportCommand(source *bindingSource, action string, next testImport) bool {
 	next.Concurrency = 1
 	return m.runCommand(source, action, func() (ImportResult, error) {
-		result, _, err := m.runImport(m.t.Context(), next)
+		result, conflicts, err := m.runImport(m.t.Context(), next)
+		m.t.Log(conflicts)
 		return result, err
 	})
 }

@@ -58,6 +58,10 @@ type patientCase struct {
 	rows    []identity.LedgerRow
 }
 
+func (c *patientCase) hasEntries(chartID string) bool {
+	return slices.ContainsFunc(c.rows, func(row identity.LedgerRow) bool { return row.ChartID == chartID && row.HoldsChart() })
+}
+
 // newBindingStage requires that the command has begun. The caller must close the result.
 func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 	s := &bindingStage{
@@ -224,14 +228,22 @@ func (s *bindingStage) applyClaim(binding identity.Binding, current *patientCase
 }
 
 // queueRequests reads the Patient records that one patient needs, and queues its requests to the charts.
-func (s *bindingStage) queueRequests(ctx context.Context, current *patientCase, base identity.Binding, isUnbound bool) error {
-	patientRow, lacksPerson := base.FindPatientRow(current.rows)
-	if lacksPerson {
-		record, err := s.readPatientRecord(ctx, base.ChartID)
-		if err != nil {
+func (s *bindingStage) queueRequests(
+	ctx context.Context,
+	current *patientCase,
+	base identity.Binding,
+	isUnbound bool,
+) (err error) {
+	var record patientValue
+	isPersonLost := false
+	patientRow, hasPatientRow := base.FindPatientRow(current.rows)
+	if hasPatientRow {
+		if record, err = s.readPatientRecord(ctx, base.ChartID); err != nil {
 			return err
 		}
-		base.Person = new(identity.RecoverPerson(s.source.Name, patientRow, record.value))
+		person := identity.RecoverPerson(s.source.Name, patientRow, record.value)
+		isPersonLost = person == nil
+		base.Person = cmp.Or(base.Person, person)
 	}
 	next := s.applyClaim(base, current)
 	if isUnbound {
@@ -242,19 +254,21 @@ func (s *bindingStage) queueRequests(ctx context.Context, current *patientCase, 
 		ChartID:      next.ClaimedChartID,
 		Verdict:      verdict{Patient: current.patient, SourceID: next.SourceID, State: next.State},
 		WasConfirmed: patientRow.Verdict == identity.ConfirmedVerdict && next.Equal(base.State),
+		HasEntries:   current.hasEntries(next.ChartID),
 	}
 	if !base.IsIdentical(current.stored) {
 		request.Verdict.Base = &base
 	}
-	if err := s.queueMembershipChanges(current, base); err != nil {
+	if err := s.queueMembershipChanges(current, base, isPersonLost); err != nil {
 		return err
 	}
 	if request.ChartID == "" {
 		return s.addVerdict(request.Verdict)
 	}
-	record, err := s.readPatientRecord(ctx, request.ChartID)
-	if err != nil {
-		return err
+	if !hasPatientRow || request.ChartID != base.ChartID {
+		if record, err = s.readPatientRecord(ctx, request.ChartID); err != nil {
+			return err
+		}
 	}
 	if record.wasWritten {
 		request.Record = identity.ParsePatientRecord(record.value)
@@ -266,10 +280,11 @@ func (s *bindingStage) queueRequests(ctx context.Context, current *patientCase, 
 }
 
 // queueMembershipChanges makes the charts agree with base, which an undo or the ledger may have changed.
-func (s *bindingStage) queueMembershipChanges(current *patientCase, base identity.Binding) (err error) {
+func (s *bindingStage) queueMembershipChanges(current *patientCase, base identity.Binding, isPersonLost bool) (err error) {
 	addRequest := func(operation chartOperation, chartID string) {
 		subject := verdict{Patient: current.patient, State: identity.State{Person: base.Person}}
-		err = cmp.Or(err, s.addRequest(chartRequest{Operation: operation, ChartID: chartID, Verdict: subject}))
+		request := chartRequest{Operation: operation, ChartID: chartID, Verdict: subject, IsPersonLost: isPersonLost}
+		err = cmp.Or(err, s.addRequest(request))
 	}
 	storedCharts, heldCharts := current.stored.ListHeldCharts(), base.ListHeldCharts()
 	// The chart must forget the person that an undone confirmation has given it.
@@ -280,8 +295,9 @@ func (s *bindingStage) queueMembershipChanges(current *patientCase, base identit
 		}
 	}
 	for _, chartID := range heldCharts {
-		isHeld := func(row identity.LedgerRow) bool { return row.ChartID == chartID && row.HoldsChart() }
-		if isRevoked || slices.ContainsFunc(current.rows, isHeld) {
+		if isRevoked {
+			addRequest(operationReturn, chartID)
+		} else if current.hasEntries(chartID) {
 			addRequest(operationReserve, chartID)
 		}
 	}

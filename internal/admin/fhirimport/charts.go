@@ -38,12 +38,14 @@ const (
 
 // chartRequest is one operation on one chart.
 type chartRequest struct {
-	Operation chartOperation
-	ChartID   string
-	Verdict   verdict // its State is final once the request has been applied
+	Operation    chartOperation
+	ChartID      string
+	Verdict      verdict // its State is final once the request has been applied
+	IsPersonLost bool    // see identity.Chart.Reserve
 	// See identity.Request for the following.
 	Record       identity.PatientRecord
 	WasConfirmed bool
+	HasEntries   bool
 }
 
 func (s *bindingStage) addRequest(request chartRequest) error {
@@ -69,13 +71,14 @@ func (c *chartShard) applyRequest(source string, request *chartRequest, confirma
 	case operationReturn:
 		chart.Return(id, time.Now().UnixMicro())
 	case operationReserve:
-		chart.Reserve(id, request.Verdict.State.Person != nil)
+		chart.Reserve(id, request.Verdict.State.Person != nil, request.IsPersonLost)
 	case operationDecide:
 		request.Verdict.State = chart.Decide(identity.Request{
 			MemberID:      id,
 			State:         request.Verdict.State,
 			Record:        request.Record,
 			WasConfirmed:  request.WasConfirmed,
+			HasEntries:    request.HasEntries,
 			Confirmations: confirmations,
 			Now:           time.Now().UnixMicro(),
 		})

@@ -141,7 +141,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 			slices.ContainsFunc(state.Problems, func(problem sourceProblem) bool { return problem.Kind == problemInterruptedUndo })
 		run.AwaitsUndo = needsRepetition && !run.ResolvesOrder && !r.hasUnordered
 		state.removeProblems(func(problem sourceProblem) bool {
-			isFinished := !needsRepetition && current.finishesImport(problem, types)
+			isFinished := !needsRepetition && current.finishesImport(problem, types, r.bindings.coverage.Sequences)
 			if isFinished && problem.RunNumber != run.Number {
 				run.Finished = append(run.Finished, problem)
 			}
@@ -244,10 +244,10 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 }
 
 // finishesImport reports whether r, whose export has types, does all that an interrupted import left undone:
-// it has the same files, or a newer complete export of their types.
-func (r run) finishesImport(problem sourceProblem, types map[string]bool) bool {
+// it has the same files, which have sequences, or a newer complete export of their types.
+func (r run) finishesImport(problem sourceProblem, types map[string]bool, sequences []int64) bool {
 	neededTypes := problem.CompleteTypes
-	if r.Export.Sequence != problem.Export.Sequence {
+	if !slices.Contains(sequences, problem.Export.Sequence) {
 		neededTypes = problem.Types
 	}
 	isNewer := r.Export.OrderOmission(order.SourceState{Export: problem.Export}) == order.Newer

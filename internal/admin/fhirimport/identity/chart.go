@@ -43,6 +43,7 @@ type Request struct {
 	State
 	Record       PatientRecord // of the claimed chart
 	WasConfirmed bool          // see ConfirmedVerdict
+	HasEntries   bool          // the ledger has entries of the patient in its bound chart
 	// Confirmations are the digests that the operator confirms in this run for the claimed chart.
 	Confirmations []uint64
 	Now           int64 // Unix microseconds
@@ -66,9 +67,10 @@ func (c *Chart) Decide(request Request) State {
 	case state.ChartID != "" && c.isBound(request.MemberID):
 		state.Objection = c.checkMember(request)
 	default:
-		state.ChartID = ""
-		if state.Objection = c.checkApplicant(request); !state.IsBlocked() {
-			state.ChartID = state.ClaimedChartID
+		state.Objection = c.checkApplicant(request)
+		state.ChartID = state.ClaimedChartID
+		if state.IsBlocked() && !request.HasEntries { // a restored ledger can have entries of a binding that has ended
+			state.ChartID = ""
 		}
 	}
 	state.Digest = 0
@@ -138,6 +140,9 @@ func (c *Chart) checkMember(request Request) Objection {
 		others = append(slices.Clip(bound), *ownPerson)
 	}
 	isOutsider := !isKnown && slices.ContainsFunc(others, person.Contradicts) && !slices.ContainsFunc(others, person.Matches)
+	if isOutsider && ownPerson != nil && person.Contradicts(*ownPerson) {
+		return ChangedPerson
+	}
 	if isOutsider || c.hasStranger(person, listed, bound) {
 		return MixedChart
 	}
@@ -259,25 +264,34 @@ func (c *Chart) hasOtherPerson(person Person) bool {
 	})
 }
 
-// Return is Reserve for a former member whose entries an undo puts back. now is in Unix microseconds.
+// Return binds a former member again, because an undo puts its entries back. now is in Unix microseconds.
+// Until Decide has admitted the patient, it counts as somebody who cannot be identified, so it admits nobody else.
 func (c *Chart) Return(id MemberID, now int64) {
-	if len(c.listSuccessors(id)) > 0 {
-		c.ReassignedAt = now
-	}
-	c.Reserve(id, false)
-}
-
-// Reserve binds a patient that has entries in the chart, without a verdict. Until Decide has admitted the patient,
-// it counts as somebody who cannot be identified if hasPatient, so its person admits no other patient.
-func (c *Chart) Reserve(id MemberID, hasPatient bool) {
 	if c.isBound(id) {
 		return
 	}
+	if len(c.listSuccessors(id)) > 0 {
+		c.ReassignedAt = now
+	}
 	member := Member{MemberID: id}
-	if hasPatient || c.findMember(id).Person != nil {
+	if c.findMember(id).Person != nil {
 		member.Person = &Person{}
 	}
 	c.setMember(member)
+}
+
+// Reserve binds a patient that has entries in the chart but was never its member, without a verdict. Like Return, it
+// leaves the person unidentified. If isPersonLost, the source's next name must match another member or be confirmed.
+func (c *Chart) Reserve(id MemberID, hasPatient, isPersonLost bool) {
+	member := Member{MemberID: id}
+	if isPersonLost {
+		member.Person = &lostPerson
+	} else if hasPatient {
+		member.Person = &Person{}
+	}
+	if c.findMember(id).MemberID != id {
+		c.setMember(member)
+	}
 }
 
 // Release makes a bound patient a former member.

@@ -73,34 +73,34 @@ func (b *Binding) AddLedgerRows(rows []LedgerRow) {
 	}
 }
 
-// FindPatientRow returns the row of the Patient resource in the bound chart, if the binding lacks its Person.
+// FindPatientRow returns the row of the Patient resource in the bound chart, if there is one.
 func (b Binding) FindPatientRow(rows []LedgerRow) (LedgerRow, bool) {
 	for _, row := range rows {
 		hadPatient := row.IsPresent || row.Person != fhir.PersonHashes{}
-		if b.Person == nil && row.ChartID == b.ChartID && row.SourceID != "" && hadPatient {
+		if row.ChartID == b.ChartID && row.SourceID != "" && hadPatient {
 			return row, true
 		}
 	}
 	return LedgerRow{}, false
 }
 
-// lostNameHash stands for a name that nothing has recorded. It contradicts every name.
-const lostNameHash = 1
+// lostPerson stands for a Patient whose name nothing has recorded. It contradicts everybody who has a name.
+var lostPerson = Person{NameHashes: []uint64{1}}
 
-// RecoverPerson returns the person of a Patient's row. value is that of the chart's Patient record. If a client has
-// changed or removed the name there, the result contradicts the source's next version, which an operator must confirm.
-func RecoverPerson(source string, row LedgerRow, value []byte) Person {
+// RecoverPerson returns the person of a Patient's row. value is that of the chart's Patient record.
+// It returns nil if a client has changed or removed the name there.
+func RecoverPerson(source string, row LedgerRow, value []byte) *Person {
 	isRecorded := row.Person != fhir.PersonHashes{}
 	fullURL := fhir.FormatFullURL(source, fhir.Name("Patient/"+row.SourceID))
 	for _, entry := range cmp.Or(fhir.ParseBundle(value), fhir.NewBundle()).Entries {
 		person := ParsePerson(entry.GetResource())
 		if isRecorded && fhir.HashPerson(entry.GetResource()) == row.Person {
-			return person
+			return &person
 		}
 		isUnedited := entry.GetDescription().Digest.HasSameContent(row.Base)
 		if !isRecorded && (isUnedited || (entry.GetSourceURL() == fullURL && !person.isZero())) {
-			return person
+			return &person
 		}
 	}
-	return Person{NameHashes: []uint64{lostNameHash}}
+	return nil
 }
