@@ -94,13 +94,14 @@ After an interruption, run it again.`,
 			if source == "" {
 				return newUsageError("--source is missing, expected the name of the source that has the patients")
 			}
+			source = strings.ToLower(source)
 			var sourceIDs []string
 			for _, argument := range arguments {
 				sourceIDs = append(sourceIDs, strings.TrimPrefix(argument, "Patient/"))
 			}
 			return flags.runRevision(command, importReport{},
 				func(cluster *fhirimport.Cluster, options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
-					return cluster.Unbind(command.Context(), strings.ToLower(source), sourceIDs, flags.temporaryDirectory, options)
+					return cluster.Unbind(command.Context(), source, sourceIDs, flags.temporaryDirectory, options)
 				})
 		},
 	}

@@ -92,7 +92,8 @@ func (c *testCluster) killAfterWrites(next testImport, writeCount int) bool {
 func newChartOfA(t *testing.T) *testCluster {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north",
-		formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin"), formatRequest("r", 0, "m"), formatMedication("m", "warfarin")))
+		formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin"),
+		formatRequest("r", 0, "m"), formatMedication("m", "warfarin")))
 	return c
 }
 

@@ -36,7 +36,7 @@ type bindingStage struct {
 	verdictShards  plan.ShardSet                  // those that have a verdict
 	gapShards      plan.ShardSet                  // those that have a binding with a gap
 	conflictShards plan.ShardSet                  // those that have a binding with a conflict
-	unbindRequests map[fhir.SourcePatient]string  // the source IDs of importRun.unboundIDs that were not found yet
+	unbindRequests map[fhir.SourcePatient]string  // the importRun.unboundIDs that were not found yet
 	confirmed      []verdict                      // of the confirmations that have applied
 	leavers        map[fhir.SourcePatient]*leaver // the patients whose entries leave their former charts
 }

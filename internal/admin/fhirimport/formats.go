@@ -28,7 +28,8 @@ func (p *undoPart) ConvertToStored() any {
 func (p *undoPart) DecodeStored(format byte, decoder *gob.Decoder) error {
 	var stored ledger.UndoPart
 	err := decoder.Decode(&stored)
-	*p = undoPart{RunID: stored.RunID, RunNumber: stored.RunNumber, Chunk: stored.Chunk, IsLast: stored.IsLast, format: format}
+	*p = undoPart{RunID: stored.RunID, RunNumber: stored.RunNumber, Chunk: stored.Chunk, IsLast: stored.IsLast}
+	p.format = format
 	return err
 }
 

@@ -293,7 +293,7 @@ func (m *operatorModel) restoreOverlappingBackup() {
 	isUnbound := func(chart int) bool { return !slices.Contains(slices.Collect(maps.Values(m.boundCharts)), chart) }
 	if slices.ContainsFunc(m.charts, func(chart int) bool { return isUnbound(chart) && m.hasClientPatient(chart) }) {
 		m.finishExport(m.importExport(m.createExport(true)))
-		return // TestNoChartMixesTwoPersons has the backups of blocked charts
+		return // the steps below expect no blocked patient
 	}
 	var imports []testImport
 	m.backup = m.beginBackup()

@@ -213,7 +213,8 @@ func (b Binding) IsEmpty() bool { return b.Equal(State{}) && len(b.History)+len(
 func (b Binding) IsIdentical(other Binding) bool {
 	isSameRevision := func(a, b Revision) bool { return reflect.DeepEqual(a, b) }
 	isSameGap := func(a, b Gap) bool { return reflect.DeepEqual(a, b) }
-	hasSameLists := slices.EqualFunc(b.History, other.History, isSameRevision) && slices.EqualFunc(b.Gaps, other.Gaps, isSameGap)
+	hasSameLists := slices.EqualFunc(b.History, other.History, isSameRevision) &&
+		slices.EqualFunc(b.Gaps, other.Gaps, isSameGap)
 	return b.SourceID == other.SourceID && hasSameLists && b.Equal(other.State)
 }
 

@@ -139,7 +139,8 @@ func (c *Chart) checkMember(request Request) Objection {
 	} else if ownPerson != nil {
 		others = append(slices.Clip(bound), *ownPerson)
 	}
-	isOutsider := !isKnown && slices.ContainsFunc(others, person.Contradicts) && !slices.ContainsFunc(others, person.Matches)
+	isMatch := isKnown || slices.ContainsFunc(others, person.Matches)
+	isOutsider := !isMatch && slices.ContainsFunc(others, person.Contradicts)
 	if isOutsider && ownPerson != nil && person.Contradicts(*ownPerson) {
 		return ChangedPerson
 	}
@@ -225,7 +226,7 @@ func describePerson(person *Person) string {
 // recordListedPersons makes the persons of record the chart's, if it has none. A client that then changes the
 // record cannot end an objection.
 func (c *Chart) recordListedPersons(record PatientRecord) {
-	if !record.WasWritten || slices.ContainsFunc(c.Members, func(member Member) bool { return member.Person != nil }) {
+	if !record.WasWritten || c.hasPerson() {
 		return
 	}
 	entries := record.Entries
@@ -246,9 +247,12 @@ func (c *Chart) admitMember(request Request, isConfirmed bool) {
 		Tolerated: previous.Tolerated,
 	}
 	if isConfirmed {
-		member.Person = cmp.Or(request.Person, &Person{}) // the operator may have given the chart to another person
+		member.Person = request.Person
+		if member.Person == nil && c.hasPerson() {
+			member.Person = &Person{} // the operator may have given the chart to another person
+		}
 		member.Tolerated = request.listForeignEntries()
-		if bound, _ := c.listPersons(MemberID{}); len(bound) == 0 && c.hasOtherPerson(*member.Person) {
+		if c.isReassignedTo(member) {
 			c.ReassignedAt = request.Now
 		}
 	} else if previous.Person != nil && !previous.Person.Contradicts(*member.Person) {
@@ -257,11 +261,18 @@ func (c *Chart) admitMember(request Request, isConfirmed bool) {
 	c.setMember(member)
 }
 
-// hasOtherPerson reports whether a source has or had a patient in the chart that may not be person.
-func (c *Chart) hasOtherPerson(person Person) bool {
-	return slices.ContainsFunc(c.Members, func(member Member) bool {
-		return member.Source != "" && member.Person != nil && !member.Person.Matches(person)
-	})
+func (c *Chart) hasPerson() bool {
+	return slices.ContainsFunc(c.Members, func(member Member) bool { return member.Person != nil })
+}
+
+// isReassignedTo reports whether next succeeds a source's patient that may be another person, and joins no known person.
+func (c *Chart) isReassignedTo(next Member) bool {
+	mayBeOther := func(member Member) bool {
+		isMatch := member.Person != nil && next.Person != nil && member.Person.Matches(*next.Person)
+		return member.IsFormer && member.Source != "" && !isMatch
+	}
+	bound, _ := c.listPersons(MemberID{})
+	return len(bound) == 0 && slices.ContainsFunc(c.Members, mayBeOther)
 }
 
 // Return binds a former member again, because an undo puts its entries back. now is in Unix microseconds.
@@ -270,7 +281,7 @@ func (c *Chart) Return(id MemberID, now int64) {
 	if c.isBound(id) {
 		return
 	}
-	if len(c.listSuccessors(id)) > 0 {
+	if c.ReassignedAt != 0 {
 		c.ReassignedAt = now
 	}
 	member := Member{MemberID: id}

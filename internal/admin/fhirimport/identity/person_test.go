@@ -40,7 +40,9 @@ func TestDifferentPersonsContradictEachOther(t *testing.T) {
 
 func TestPlaceholdersNeitherMatchNorContradict(t *testing.T) {
 	const name, birthDate = `{"family":"Lee","given":["Ann"]}`, "1980-05-06"
-	descriptions := [][2]string{{name, "1900-01-01"}, {name, "1901-01-01"}, {name, "1970-01-01"}, {name, "9999-12-31"}, {name, ""}}
+	descriptions := [][2]string{
+		{name, "1900-01-01"}, {name, "1901-01-01"}, {name, "1970-01-01"}, {name, "9999-12-31"}, {name, ""},
+	}
 	for _, placeholder := range []string{
 		``, `7`, `{"family":7,"given":[null]}`, `{"text":"?"}`, `{"text":"N/A"}`, `{"family":"Doe","given":["John"]}`,
 		`{"extension":[{"url":"http://hl7.org/fhir/StructureDefinition/data-absent-reason","valueCode":"unknown"}]}`,

@@ -169,17 +169,41 @@ func ApplyChanges(input Input) Result {
 	m.entries = newEntryIndex(m.bundle)
 	m.bases = m.recoverBases()
 	recoveredBases := maps.Clone(m.bases)
+	m.inspectEntries()
+
+	previousRows, previousBases := maps.Clone(m.rows), maps.Clone(m.bases)
+	m.updateStatements()
+	m.mergeRows()
+
+	m.recordEdits()
+	m.recordSteps(previousRows, previousBases)
+	m.prepareWrite(recoveredBases)
+	if m.result.Record != nil && len(m.result.Record.Value) > wire.MaxValueBytes {
+		return skipList(input, DetailTooLarge)
+	}
+	m.result.EntryChanges = m.listEntryChanges()
+	return m.result
+}
+
+// inspectEntries corrects the bases for what the Ledger cannot know: blind writes, restores and lists that predate it.
+func (m *merger) inspectEntries() {
 	m.result.Snapshot = m.getSnapshot()
 	m.result.IsAheadOfLedger = m.isAheadOfLedger()
 	m.adoptLegacyEntries()
 	m.checkFoundEntries()
 	m.checkBlindWrite()
 	m.mayHideDeletions = m.hasUnrecordedImport()
+}
 
-	previousRows, previousBases := maps.Clone(m.rows), maps.Clone(m.bases)
+// updateStatements puts the source's states after the export or the undo into the rows.
+func (m *merger) updateStatements() {
 	m.recordChanges()
 	m.checkLegacyEntries()
 	m.revertSteps()
+}
+
+// mergeRows brings each entry to the state in its row, and reports the conflicts that remain.
+func (m *merger) mergeRows() {
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if !m.isIncluded(name) {
 			m.mergeRow(name)
@@ -189,14 +213,6 @@ func ApplyChanges(input Input) Result {
 	m.checkMergedPatients()
 	m.checkTruncation()
 	m.updateIncompleteMark()
-	m.recordEdits()
-	m.recordSteps(previousRows, previousBases)
-	m.prepareWrite(recoveredBases)
-	if m.result.Record != nil && len(m.result.Record.Value) > wire.MaxValueBytes {
-		return skipList(input, DetailTooLarge)
-	}
-	m.result.EntryChanges = m.listEntryChanges()
-	return m.result
 }
 
 // prepareWrite sets the result's Record and Intent. A write is needed also if only a base has

@@ -27,7 +27,8 @@ func (m *merger) checkMergedPatients() {
 			continue
 		}
 		if merged := fhir.ListMergedPatients(entry.GetResource()); len(merged) > 0 {
-			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(merged, " ")})
+			references := strings.Join(merged, " ")
+			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: references})
 		}
 	}
 }
