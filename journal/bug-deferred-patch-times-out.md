@@ -1,6 +1,6 @@
 # A patch that waits for a crashed writer times out at a long round trip
 
-- **ID:** gateway8-2. **Promises:** F5. **Status:** partly fixed.
+- **ID:** gateway8-2. **Promises:** F5. **Status:** fixed under ballots, and partly without them.
 - **Found by:** a model-run tester of the gateway.
 - **Symptom:** At a round trip of 350 ms, 4 of 16 patches got 504 after a gateway had crashed during conditional writes of their records.
 - **Cause:** The [wait for the competing write](bug-refused-patches-change-version.md) was bounded only in round trips.
@@ -10,3 +10,4 @@
   `TestConcurrentPatchesMeetTheDefaultDeadline` in internal/harness/simulation is an expected failure. Three patches follow a writer that has stopped: all fail at 450 ms and none at 150 ms, in each of 40 seeds.
 - **Cost:** Above a round trip of about 100 ms the wait has fewer polls. If the competing write outlasts it and invalidates the patch, the refusal changes the version (gateway-7).
 - **Failed attempts:** None.
+- **With ballots:** No patch is deferred. Three patches after a crashed writer take 2.9 s at 450 ms (`TestDistantPatchesAfterACrashMeetTheDefaultDeadline`).

@@ -1,6 +1,6 @@
 # A batch of refused patches changes the version
 
-- **ID:** gateway-7. **Promises:** H3, H6, P4. **Status:** partly fixed.
+- **ID:** gateway-7. **Promises:** H3, H6, P4. **Status:** fixed under ballots, and partly without them.
 - **Found by:** a model-run tester of the gateway and the commands.
 - **Symptom:** Three callers removed one entry at once, with 204, 409 and 409. The winner's next conditional PUT got 412 in 119 of 120 trials.
 - **Cause:** Any proposer may apply an announced patch in 64 slots. Only a decided slot ends that, and each slot is a version of the record.
@@ -20,3 +20,4 @@
   | Announce only patches that cannot be refused | None exists: a deletion refuses every patch. |
   | A proposer skips a patch that any version in its range refuses | It has only the last of those values, so a range would have two slots, and each waiting call would read the record again after every second write. |
   | Withdraw a kind of announcement that release 0.3.0 ignores | The withdrawal must outlast the winners of that release, which carry only the log forward. Its waiting patches rely on at most two entries for each slot, and would take a dropped entry for an undecided patch. |
+- **With ballots:** A refusal is an entry of the request table, and keeps the ETag (`TestRefusedBatchKeepsTheETag`).

@@ -11,7 +11,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// QueueEnvironment adds the requests of a record's queue (docs/patches.md) to an Environment.
+// QueueEnvironment adds the requests of a record's queue (docs/auxiliary-patches.md) to an Environment.
 type QueueEnvironment interface {
 	Environment
 	GetThresholds() quorum.Thresholds

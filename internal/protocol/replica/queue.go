@@ -33,7 +33,7 @@ func compareTickets(a, b ticket) int {
 
 func (t *ticket) getCost() int { return ticketOverheadBytes + len(t.patch) }
 
-// queueTable holds the queues of the contended records (docs/patches.md). It is volatile, and it
+// queueTable holds the queues of the contended records (docs/auxiliary-patches.md). It is volatile, and it
 // ignores the map and the recovery state, because a wrong answer from it costs only time.
 type queueTable struct {
 	mutex       sync.Mutex
