@@ -339,3 +339,27 @@ func TestFullConnectionsAndLargeWritesFitInTheHeapLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenConnectionsReduceTheSharedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, listener := newFixture(t), &pipeListener{t: t, connections: make(chan net.Conn)}
+		f.startServer(listener)
+		for range maxConnectionCount {
+			listener.openConnection("G")
+		}
+		synctest.Wait()
+		var reservations []*limits.Reservation
+		for isReserved := true; isReserved; {
+			reservation := f.handler.memory.NewRequest().NewReservation()
+			reservations = append(reservations, reservation)
+			isReserved = reservation.TryReserve(limits.Amount{Class: limits.Upload, Bytes: 1 << 20})
+		}
+		maxBytes := f.handler.memory.MaxBytes(limits.Upload) - 100<<20
+		if reservedBytes := f.getReservedBytes(limits.Upload); reservedBytes > maxBytes {
+			t.Errorf("uploads get %d bytes while all connections are open, expected at most %d", reservedBytes, maxBytes)
+		}
+		for _, reservation := range reservations {
+			reservation.Release()
+		}
+	})
+}
