@@ -31,6 +31,8 @@ Refusing has two consequences that I missed at first:
 
 ## Durability
 
+This was the first decision. Since [a power loss lost entries](bug-audit-entry-not-synced.md), the gateway syncs before it responds, and concurrent requests share the fsync.
+
 Appending 220 bytes, three rounds of 500, on a busy 32-core AMD EPYC virtual machine:
 
 | | Median | p99 |
@@ -41,7 +43,9 @@ Appending 220 bytes, three rounds of 500, on a busy 32-core AMD EPYC virtual mac
 A read through the gateway takes about 1 ms there, so an fsync for each entry would put the workstation's disk into the read p99, and a desktop disk is slower than this one.
 The gateway writes each entry before it responds and syncs once a second. A crash of the process loses nothing; a power loss can lose a second of entries.
 
-## Rotation
+## Rotation by other programs, up to 0.4.0
+
+[Segment files](#segment-files) have replaced this design.
 
 The first version looked for a rotation once a second. logrotate compresses and removes a renamed file within milliseconds, so the rest of that second went to a deleted file.
 The manual forbade `copytruncate`, which many sites use by default. Entries found after 32,000 reads by eight callers, with the real logrotate and `compress` about every 0.7 s:
@@ -68,3 +72,33 @@ Further cases:
 - A pipe as the audit log blocked every request for good once it was full. It now has a write deadline, and counts as unwritable.
 - The directory is synced after each open. A removed directory is not recreated, because it may be a mount point.
 - A limit of eight attempts for each entry was a mistake: back-to-back truncations in the test exhausted it, and an entry was refused. Only a rotation now causes another attempt, so there is no limit.
+
+## Segment files
+
+By 0.4.0 the log had 932 lines, about half of them to survive `copytruncate`: a buffer of recent entries, a second copy of it in two spool files, and their replay.
+Nine bug files concern that machinery. It still [lost entries](bug-copytruncate-loses-audit-entries.md), because the gateway cannot see when another program makes its copy.
+Each restart after a rename also appended the rotated entries again.
+
+The rule is now that only the gateway changes a file that it is still writing. `internal/audit` writes segments, and renames each one when it is complete.
+
+| Option | Result |
+|---|---|
+| Keep `audit.log` as the open segment, and rename it when it is full | An existing `copytruncate` rule would go on losing entries, now without the spool. |
+| Make `audit.log` a symbolic link to the open segment | A script that truncates follows the link. Windows needs a privilege to create one. |
+| Refuse to start with `audit_log_file` | Nobody can miss the change, but upgrading a package would stop the gateway of every workstation. |
+| **Write to a new directory, which for `audit_log_file` is that path with `.d`** | An old rotation rule finds nothing to damage. A log shipper gets no entries until it is moved, so the gateway warns at each start. |
+| Delete old segments after a period | Retention is a legal decision, and a wrong default destroys evidence. Not built. |
+
+Owning the file removed further cases:
+
+- A failed write or fsync is undone by truncating to the last durable size. So a refused read needs a correction only after a timeout, or if that truncation fails too.
+- A batch is one `write`, one fsync and two `stat` calls, instead of six system calls for each entry and two fsyncs. [The gateway's timings](gateway-limits.md#cost-of-the-redesign) include that gain.
+- Closing what a crash has left needs no lock. A starting gateway renames every open segment, even that of a running one. The owner checks its path after each fsync,
+  and writes the batch again if the file has moved, so an archiver that reads a closed file has every answered entry.
+
+Pipes stay, because containers send their logs that way.
+
+**The spool of 0.4.0** is appended whole and then removed. Comparing it with the old log would save duplicates, but a rotation that has already copied that log may truncate it afterwards.
+Readers drop repeated IDs anyway. An unreadable spool file stays for the next start, and nothing writes to it, so it no longer grows.
+
+Three rules were each removed by hand, and a test failed each time: the fsync, the check of the path after it, and the small batches after a failure.

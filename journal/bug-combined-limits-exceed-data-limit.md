@@ -1,6 +1,6 @@
 # Stalled uploads, small patches and large values together exceed a data limit of 512 MiB
 
-- **ID:** clients12-lead-2. **Promises:** H8. **Status:** open.
+- **ID:** clients12-lead-2. **Promises:** H8. **Status:** fixed; see the last section.
 - **Found by:** a model-run tester of the gateway, as a lead, and reproduced after the fix of [clients12-2](bug-mixed-load-exceeds-data-limit.md).
 - **Symptom:** 3,000 callers with a token stall in uploads of 32 KiB, beside the load of clients12-2. Under `ulimit -d` of 512 MiB the gateway crashes.
   Without the limit, one run had 466 MiB resident and 569 MiB mapped. Without the large values it survives.
@@ -21,3 +21,9 @@
   The expected-failure test passed with this change, so it cannot confirm a fix by itself.
 
   With the fixes for [evicted requests](bug-waiting-batches-exceed-memory.md) and [evicted headers](bug-header-burst-exceeds-memory.md), the load still crashed the gateway in 2 of 2 runs.
+
+## After 0.4.0
+
+All requests, small patches included, [reserve from one total](gateway-limits.md#one-memory-for-all-requests), which the connections reduce.
+`TestFullConnectionsAndLargeWritesFitInTheHeapLimit` is an ordinary test, and `BenchmarkGatewayAtAllLimits` in test/e2e runs the whole load under `ulimit -d`.
+The cost is that a small patch can now wait for memory behind other small operations, and gets 503 after 1 s.

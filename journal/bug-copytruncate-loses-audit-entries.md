@@ -1,6 +1,6 @@
 # `copytruncate` can lose audit entries
 
-- **ID:** KB17 and gateway5-6. **Promises:** H13. **Status:** partly fixed.
+- **ID:** KB17 and gateway5-6. **Promises:** H13. **Status:** fixed; see the last section.
 - **Found by:** a model-run review of the journal.
 - **Symptom:** Entries between the copy and the truncation are lost if the gateway crashes before it notices the truncation, or if the copy takes over 30 s.
 - **Cause:** The rotation destroys synced entries, whose only other copy is in the gateway's memory.
@@ -9,3 +9,8 @@
 - **Test:** `TestCopyAndTruncateAroundACrashLosesNoEntry` and `TestFullSpoolKeepsItsNewestEntry` in internal/gateway. The reproduction of gateway5-6 and its control pass. `TestLateTruncationLosesNoEntry` is expected to fail.
 - **Cost:** A second, concurrent fsync for each group of entries. A start soon after a rename repeats entries. If `state_directory` is unwritable, the gateway warns and keeps no copy.
 - **Failed attempts:** At first a restart read the two files in a fixed order, and so could drop the newest entries of a full spool. A model-run tester found that (gateway5-6).
+
+## After 0.4.0
+
+The gateway [rotates its own segment files](audit-log.md#segment-files), so no other program truncates a file that it writes.
+`TestLateTruncationLosesNoEntry` in internal/audit and `TestRegularAuditLogFileSelectsADirectoryBesideIt` in internal/gateway are ordinary tests. The spool and its tests are gone.

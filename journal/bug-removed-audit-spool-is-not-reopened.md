@@ -10,3 +10,7 @@
   The removed content is not saved again, so for 30 s a crash inside a `copytruncate` can lose entries from before the removal.
   That remains open as part of KB17: `TestEntrySurvivesASpoolRemovalAndACrashInsideCopytruncate` in internal/gateway is expected to fail.
 - **Failed attempts:** None.
+
+## After 0.4.0
+
+The gateway [needs no spool](audit-log.md#segment-files), which closes the remaining part of KB17.

@@ -12,3 +12,8 @@
   The [limit for an unreadable file](bug-unreadable-audit-spool-is-erased.md) still applies per run.
   So restarts still grow a spool with a permanently unreadable file. That remains open as clients15-3b: `TestRestartsDoNotGrowASpoolWithAnUnreadableFile` in internal/gateway is expected to fail.
 - **Failed attempts:** None. Restoring only the newest 65,536 entries was rejected, because it drops those of a file that was unreadable.
+
+## After 0.4.0
+
+clients15-3b is fixed: the gateway [writes no spool](audit-log.md#segment-files), and only replays an existing one.
+`TestRestartsDoNotGrowASpoolWithAnUnreadableFile` in internal/audit is an ordinary test.

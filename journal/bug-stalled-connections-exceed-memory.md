@@ -9,3 +9,12 @@
 - **Test:** `TestStalledConnectionsWithFullHeadersStayWithinTheMemoryLimit` in test/e2e, and `TestSlowUploadsDoNotDelayALargeRead` in internal/gateway. `TestSlowUploadsDoNotDelayALargeWrite` is expected to fail.
 - **Cost:** About 3,000 concurrent requests with bodies of 32 KiB reach the limit. Plain HTTP to an HTTPS gateway is logged and closed, without the 400 of net/http.
 - **Failed attempts:** For slow callers, [gateway-limits.md](gateway-limits.md) has the rejected options. None was tried again.
+
+## After 0.4.0
+
+With [one memory for all requests](gateway-limits.md#one-memory-for-all-requests), slow downloads no longer delay uploads. It takes 39 slow uploads of 4 MiB instead of 20 to delay
+another upload, and 42 slow downloads instead of 24 to delay another large read, by calculation. `GOMEMLIMIT` raises both numbers.
+`TestSlowUploadsDoNotDelayALargeWrite` passes with its 24 uploads, but that only moves the limit, so `TestSlowUploadsThatFillTheMemoryDoNotDelayALargeWrite` is expected to fail.
+
+Two fixes were rejected by reasoning. Cutting off slow transfers beyond a share would fail 100 downloads over one slow link, which now all succeed.
+Spilling slow bodies to encrypted files would put them on the disk of the audit log, whose exhaustion stops every operation.

@@ -1,5 +1,7 @@
 # The gateway's limits and readiness
 
+[One memory for all requests](#one-memory-for-all-requests) describes the current design. The sections before it describe the one that it replaced, up to 0.4.0.
+
 ## Problem
 
 One semaphore of 512 operations was the only limit, and a request held its unit while it waited for its caller. 512 PUTs of 4 MiB crashed the gateway under a cap of 2.5 GiB,
@@ -93,3 +95,74 @@ Only four writes at a time may outgrow their reservations, so two cases had time
 Behind nginx with Debian's `http` settings and default proxy settings, at 95a70ca, 28 callers ran the manual's edit loop on 12 lists through two gateways. Four more sent patches, and four plain PUTs.
 The gateways were killed seven times, and paused five times for up to 65 s. nginx logged 93 failed attempts of a PUT.
 Of 12,944 acknowledged edits, 4,950 patches and 5,807 plain PUTs, none was lost, no entry was added twice, and no read was stale. Without request IDs, six kills at 81f021f gave ten violations, among them [duplicates](bug-repeated-write-gets-412.md).
+
+## One memory for all requests
+
+Release 0.4.0 had five memory budgets and three semaphores, each added for one bug. Three faults came from what lay between them:
+
+- Together they allowed more than the process had, and small patches reserved nothing ([clients12-lead-2](bug-combined-limits-exceed-data-limit.md)).
+- Reads waited for the audit log outside every limit, even after their connections were closed. With a stalled disk at 5,500 operations a second, the gateway reached 757 to 1,010 MiB.
+- Operations without a quorum held the 512 slots for their 10 s. With 15 of 60 sites cut off, 72% of the reads failed, although 99% of the records were readable.
+
+`limits.Memory` now holds one total. Each class of reservation has a guaranteed part and borrows from the rest, which the open connections reduce.
+A small operation reserves the 128 KiB that it may receive, so the limit on operations is memory too. A value stays reserved while it waits for the audit log, and that wait ends with its connection.
+
+### Sharing
+
+| Option | Result |
+|---|---|
+| One queue for all bytes | Uploads hold their bodies while they wait for the memory of their copies, which deadlocks. Small reads would wait behind large values. Not built. |
+| Fixed parts that add up to the total | Every part would be about half as large as before, also when the others are unused. Not built. |
+| Shared memory goes to the classes in a fixed order | Built first. Sixteen stalled batches of large values took all of it, and a new batch then waited longer than the 2 s of `TestStalledCallersDoNotBlockOthers`. |
+| **A class may borrow 16 times what is still free** | One class can get 94%, and competing classes approach equal shares. That test still failed in 3 of 30 runs, when the large reads came first. |
+| **A batch waits only for four reads, and takes the other 28 if they are free** | The guaranteed part admits 22 batches instead of 2. The test passed 60 of 60 runs. |
+
+### The size of a value
+
+Members state the size of their value in each Read reply, and the (b+1)th highest cannot be inflated. A limited read therefore learns the size in its first round.
+
+| Option | Result |
+|---|---|
+| Wait for memory inside the call | A write may have its record's turn, for which the holders of that memory wait. 0.4.0 needed an overdraft and a semaphore for that. |
+| End the read, reserve, and read again | Built first. A GET of 1 MB sent 22 requests instead of 13, and took 1.23 to 1.35 times as long as in 0.4.0. |
+| **Reserve without waiting, and continue the same read** | 13 requests again. Only if memory is short does the call end, wait outside its timeout, and start again. A PATCH needs no preliminary read. |
+
+A batch still reads a large value twice, and reserves 4 MiB for it. It must reserve in the order of its keys, so it cannot ask again for a record that has grown.
+A write that needs a large current value repeats its first round.
+
+Part of that slowdown was garbage collection. Without the buffer of recent audit entries the heap is small, so large values start collections more often.
+With `GOGC=400` for both releases, the ratio for that GET fell from 1.04–1.22 to 1.01–1.08 on two cores. The gateway now sets that value; the memory limit still applies.
+
+### Operations without a quorum
+
+| Option | Result |
+|---|---|
+| Release a stalled operation's slot, as the client does | Each stalled read may hold a value of 128 KiB, so 4,096 of them would need 512 MiB. Not built. |
+| A shorter timeout under load | It also ends operations that are only slow, so an overloaded gateway would finish none. Not built. |
+| **End a stalled operation while another waits, beyond a protected share** | Stalled means much slower than the recent successes of its class. Without that comparison, `TestSlowClusterKeepsItsThroughputUnderOverload` fails. |
+
+**Readiness** asked for write quorums in 8 of 15 partitions. With a quarter of the sites cut off, only 52% of the partitions have one, so `/readyz` failed in 9 of 20 random cuts, on all gateways alike.
+It now asks for read quorums, and failed in none of the 20. The cost is that a gateway that alone has lost half of the sites stays ready, and fails most writes.
+
+### Cost of the redesign
+
+The table compares the gateway of 0.4.0 with that of 2044f50, which also has the new audit log. Each had its own cluster of nine servers without ballots, and every write had a request ID.
+Requests alternated between the two, on ten cores of an AMD EPYC virtual machine whose disk was shared. Times are the middle of three runs' medians, in milliseconds, and the ratios are those of each run.
+The command is `BASELINE_BINARY=... go test ./test/e2e -run '^$' -bench GatewayRequests -benchtime 1200ms`.
+
+| Request | One caller | Ratios | 32 at once | Ratios |
+|---|---|---|---|---|
+| GET, 2 KB | 2.3 → 2.2 | 0.88, 0.93, 0.95 | 5.7 → 4.7 | 0.77, 0.82, 0.83 |
+| GET, 70 KB | 2.9 → 2.8 | 0.90, 0.90, 0.96 | 14.4 → 14.2 | 0.85, 0.94, 0.99 |
+| GET, 1 MB | 10.1 → 9.2 | 0.91, 0.92, 0.92 | 89.7 → 86.3 | 0.96, 1.00, 1.05 |
+| Batch of 32, 2 KB | 5.0 → 4.2 | 0.79, 0.82, 0.85 | 45.5 → 35.6 | 0.73, 0.78, 0.89 |
+| Batch of 32, 70 KB | 20.1 → 18.1 | 0.90, 0.96, 0.96 | 138 → 136 | 0.90, 0.94, 1.06 |
+| Batch of 32, 1 MB | 537 → 433 | 0.59, 0.85, 1.12 | 2,297 → 1,659 | 0.65, 0.73, 0.75 |
+| PUT, 2 KB | 10.3 → 9.4 | 0.91, 0.92, 0.99 | 35.4 → 29.4 | 0.79, 0.93, 1.05 |
+| PUT, 70 KB | 16.8 → 14.1 | 0.83, 0.90, 0.93 | 132 → 92.8 | 0.70, 0.79, 0.88 |
+| PUT, 1 MB | 74.1 → 59.9 | 0.76, 0.77, 0.81 | 916 → 786 | 0.82, 0.85, 0.86 |
+| PATCH, 2 KB | 10.9 → 10.7 | 0.97, 0.98, 1.00 | 34.5 → 31.5 | 0.90, 0.91, 0.94 |
+| PATCH, 70 KB | 18.9 → 18.6 | 0.96, 0.98, 0.98 | 120 → 129 | 1.00, 1.04, 1.07 |
+| PATCH, 1 MB | 148 → 127 | 0.86, 0.90, 0.97 | 1,305 → 1,442 | 0.93, 1.05, 1.14 |
+
+The rows that take over 0.3 s have only one or two samples in each run. Alternating whole runs instead of requests had failed: the same binary differed by a factor of 2.5 between runs.
