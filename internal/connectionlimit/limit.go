@@ -65,7 +65,7 @@ func (l *Limit) RecordState(connection net.Conn, state http.ConnState) {
 }
 
 // ChargeBytes records that connection holds byteCount more until its next change of state.
-// Beyond MaxBytes it closes the connections that hold the most.
+// Beyond MaxBytes it closes the oldest of the connections that hold the most.
 func (l *Limit) ChargeBytes(connection net.Conn, byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -97,14 +97,22 @@ func (l *Limit) chargeLocked(connection net.Conn, byteCount int) {
 		l.totalBytes += byteCount
 	}
 	for l.totalBytes > l.MaxBytes {
-		largest := l.order.Front()
-		for element := largest; element != nil; element = element.Next() {
-			if element.Value.(*entry).byteCount > largest.Value.(*entry).byteCount {
-				largest = element
-			}
-		}
-		l.evictConnection(largest)
+		l.evictConnection(l.findOldestLargeHolder())
 	}
+}
+
+// findOldestLargeHolder returns the oldest connection that holds over half as much as any other. If only the size
+// counted, stalled uploads would displace each new one whose headers are slightly longer.
+func (l *Limit) findOldestLargeHolder() *list.Element {
+	maxBytes := 0
+	for element := l.order.Front(); element != nil; element = element.Next() {
+		maxBytes = max(maxBytes, element.Value.(*entry).byteCount)
+	}
+	element := l.order.Front()
+	for element.Value.(*entry).byteCount <= maxBytes/2 {
+		element = element.Next()
+	}
+	return element
 }
 
 func (l *Limit) evictConnection(element *list.Element) {

@@ -110,3 +110,15 @@ func measureLiveBytes() int {
 	runtime.ReadMemStats(&statistics)
 	return int(statistics.HeapAlloc)
 }
+
+func TestNewUploadDisplacesAStalledOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t)
+		for range maxConnectionBytes / maxSmallBytes {
+			listener.openConnection(formatRequest("PUT", conditionalPath, maxSmallBytes, ""))
+		}
+		synctest.Wait()
+		longPath := recordsPrefix + strings.Repeat("x", 500)
+		requireResponse(t, listener.openConnection(formatRequest("PUT", longPath, len(mediumValue), mediumValue)), http.StatusNoContent)
+	})
+}
