@@ -268,6 +268,9 @@ func (s *settlement) storeAndActivate(id wire.RecordID, decided remote.Copy) (er
 
 func (s *settlement) newVotedCandidate(id wire.RecordID, result remote.Copy) Candidate {
 	candidate := s.newCandidate(id, result.Version)
-	candidate.Value, candidate.IsVouched = result.Value, true
+	candidate.Value = result.Value
+	candidate.table = result.Table
+	candidate.IsVouched = true
+	candidate.isStable = true
 	return candidate
 }

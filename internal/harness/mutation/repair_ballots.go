@@ -1,10 +1,13 @@
 package mutation
 
+import "cmp"
+
 // These mutations break the rules of agents, settle and recover under ballots.
 func init() {
 	for index := range repairBallotMutations {
-		repairBallotMutations[index].TestPackage = simulationPackage
-		repairBallotMutations[index].NeedsSchedule = true
+		m := &repairBallotMutations[index]
+		m.TestPackage = cmp.Or(m.TestPackage, simulationPackage)
+		m.NeedsSchedule = true
 	}
 	addBallotMutations("internal", repairBallotMutations)
 }
@@ -15,7 +18,8 @@ var repairBallotMutations = []Mutation{
 		Old: "if current.isInterrupted {", New: "if false {",
 	},
 	{
-		Name: "advances-are-unlimited", File: "repair/terms/partition.go", Test: "TestAgentAdvancesAPartitionAtMostOnceASecond",
+		Name: "advances-are-unlimited", File: "repair/terms/partition.go",
+		Test: "TestMemberThatAlwaysClaimsTheNextTermCausesOneAdvanceASecond", TestPackage: "./internal/repair/terms",
 		Old: "isDeferred = now < p.nextAdvanceAt", New: "isDeferred = false",
 	},
 	{
@@ -49,6 +53,10 @@ var repairBallotMutations = []Mutation{
 	{
 		Name: "adoption-ignores-higher-versions", File: "repair/adoption.go", Test: "TestRecoverAdoptsNoVersionThatAnEditHasReplacedSinceItsListing",
 		Old: "case !a.rule(pages, version):", New: "case false:",
+	},
+	{
+		Name: "settle-forgets-requests", File: "repair/settle_choice.go", Test: "TestRequestRepeatedAfterSettleTakesEffectAtMostOnce",
+		Old: "buildSettledTable(candidates,", New: "buildSettledTable(nil,",
 	},
 	{
 		Name: "restore-outranks-returned-disks", File: "repair/survey_sources.go", Test: "TestRepairScriptsPassWithBallots",

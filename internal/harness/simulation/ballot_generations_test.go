@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
 )
 
 // runCopy sends one copy of request from a new client, and requires its error.
@@ -48,12 +51,28 @@ func TestEditPausedAcrossALossyRecoveryReplacesNoLaterEdit(t *testing.T) {
 	s.requireETag(edit)
 }
 
-func TestRequestFromBeforeSettleHasAnUnknownOutcome(t *testing.T) {
-	s := newWriteScript(t, BallotsFromStart)
-	base, request := s.runUpdate(), s.newRepetition(s.record, false)
-	s.runCopy(request, &base, nil)
-	s.settleAfterAnInterruptedWrite()
-	s.runCopy(request, &base, register.ErrOutcomeUnknown)
+func TestRequestRepeatedAfterSettleTakesEffectAtMostOnce(t *testing.T) {
+	for name, choose := range map[string]func(repair.Dispute) []byte{"stable": chooseLowest, "interrupted": chooseHighest} {
+		t.Run(name, func(t *testing.T) {
+			s := newWriteScript(t, BallotsFromStart)
+			acknowledged, interrupted := s.newRepetition(s.record, false), s.newRepetition(s.record, false)
+			expected := s.runCopy(acknowledged, nil, nil)
+			s.runFor(2 * maintenancePeriod)
+			writer := s.addClient()
+			s.interruptLink(dropMessage, link{from: writer, to: slices.Concat(s.servers[:4], s.holders[2:]), kinds: []wire.Kind{wire.KindStore}})
+			writer.newCopy(s.record, interrupted, nil).start(0)
+			s.runFor(time.Second)
+			writer.stop()
+			wipeDisks(s.holders[5])
+			s.restartWithoutTwoServers(s.record)
+			s.requireSuccess(s.startSettle(choose, s.record.id))
+
+			actual := s.runCopy(acknowledged, nil, nil)
+			s.require(actual == expected, "the acknowledged request returned %v, expected %v", actual, expected)
+			s.runCopy(interrupted, nil, register.ErrOutcomeUnknown)
+			s.requireETag(s.record.choices[len(s.record.choices)-1])
+		})
+	}
 }
 
 func TestSettledRecordAcceptsMoreRequestIDsThanItsTableHolds(t *testing.T) {

@@ -126,7 +126,7 @@ func TestAgentAdvancesAPartitionAtMostOnceASecond(t *testing.T) {
 	s := newWriteScript(t, BallotsFromStart)
 	s.startDefaultAgent()
 	for index := range seconds * 4 {
-		s.holders[index%len(s.holders)].restart()
+		s.servers[index%s.thresholds.GroupSize].restart()
 		s.runFor(time.Second / 4)
 	}
 	advanceCount := (s.lagging[0].reportTerm(0).Term - wire.FirstTerm) / 2

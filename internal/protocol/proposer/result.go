@@ -39,6 +39,9 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	}
 	if entry, isFound := table.FindEntry(c.id); isFound {
 		c.isDelegated = c.isDelegated || c.request.ID != 0
+		if entry.Outcome == requesttable.Unknown {
+			return nil, ErrEntryEvicted
+		}
 		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}, nil
 	}
 	if c.anchor != nil && c.anchor.Less(table.Horizon) {

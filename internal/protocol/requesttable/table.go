@@ -31,6 +31,8 @@ const (
 	Replaced Outcome = 1
 	// Conflict means that the request's condition was false.
 	Conflict Outcome = 2
+	// Unknown means that the request was in a disputed version, so the value that settle chose may contain its effect.
+	Unknown Outcome = 3
 	// firstRefusal is the outcome for the refusal code 0.
 	firstRefusal Outcome = 8
 )
