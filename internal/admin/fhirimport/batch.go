@@ -71,6 +71,9 @@ func (b *batch) run(ctx context.Context) error {
 	for _, list := range b.lists {
 		list.ledger, list.startedAt = shard.Ledgers[list.Key], time.Now().UnixMicro()
 		list.oldConflicts, list.undoSteps = list.ledger.Conflicts, undoSteps[list.Key]
+		if b.pass == passDepartures {
+			list.undoSteps = selectAdditions(list.undoSteps)
+		}
 	}
 	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {
 		return err

@@ -77,6 +77,7 @@ type historyRunner struct {
 	setups         map[string][]string
 	killsCommands  bool
 	imports        map[string]testImport // by run ID
+	exclusiveCodes [][]string            // pairs of codes that chart 0 must never have together
 	savedConflicts []merge.Conflict
 	savedBackup    *backup.Backup
 	savedValue     []byte // of the Patient record of chart 0
@@ -109,6 +110,8 @@ func (r *historyRunner) runLines(lines []string) {
 			}
 		case "drop-bindings":
 			r.dropBindings()
+		case "never":
+			r.exclusiveCodes = append(r.exclusiveCodes, words[1:])
 		case "save":
 			r.savedConflicts = r.listOpenConflicts(argument)
 		default:
@@ -329,6 +332,12 @@ func (r *historyRunner) runWithKills(command historyCommand) []merge.Conflict {
 		if _, conflicts, err := command(ImportOptions{}); !errors.Is(err, errKilled) {
 			requireNoError(r.t, err)
 			return conflicts
+		}
+		for _, pair := range r.exclusiveCodes {
+			if codes := slices.Concat(r.ListCodes(patientKey), r.ListCodes(formatKey(0))); slices.Contains(codes, pair[0]) &&
+				slices.Contains(codes, pair[1]) {
+				r.t.Fatalf("after %d writes chart 0 has %q, expected at most one of %q", writeCount, codes, pair)
+			}
 		}
 	}
 }

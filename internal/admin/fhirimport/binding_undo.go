@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
@@ -19,6 +20,21 @@ func (r *importRun) checkInterruptedUndos(state *sourceState) error {
 		if problem.Kind == problemInterruptedUndo && undone != nil && undone.ChangesBindings {
 			return fmt.Errorf("the undo of run %s was interrupted, and that run has confirmed or ended a binding, "+
 				"so no list was written; run that undo again first", formatRunID(r.source.Name, undone.Number))
+		}
+	}
+	return nil
+}
+
+// checkLostRuns refuses the undo of the run with number if a later run, which a restore has removed from the source's
+// state, has taken a patient out of a chart.
+func (s *bindingStage) checkLostRuns(bindings bindingMap, number int64) error {
+	for _, binding := range bindings {
+		for _, revision := range binding.History {
+			isLost := revision.RunNumber > number && s.state.findRun(revision.RunNumber) == nil
+			if chartID := revision.Previous.ChartID; isLost && chartID != "" && chartID != binding.ChartID {
+				return fmt.Errorf("the run cannot be undone, because a restore has lost the later run that took a "+
+					"patient out of Patient/%s; import a new complete export instead", chartID)
+			}
 		}
 	}
 	return nil
@@ -66,6 +82,15 @@ func (s *bindingStage) storeReturns(ctx context.Context) error {
 		return s.chartUpdates.Close()
 	}
 	return s.storeCharts(ctx)
+}
+
+// selectAdditions returns the steps of the resources that the undo removes from a list. steps are newest first.
+func selectAdditions(steps []merge.Step) []merge.Step {
+	wasListed := map[fhir.Name]bool{}
+	for _, step := range steps {
+		wasListed[step.Name] = !step.Base.IsZero()
+	}
+	return slices.DeleteFunc(slices.Clone(steps), func(step merge.Step) bool { return wasListed[step.Name] })
 }
 
 // revertBindings takes the undone runs back from the bindings and the charts. The charts come first, because only

@@ -100,7 +100,7 @@ func (s *bindingStage) planBindings(ctx context.Context, visit ledgerVisitor) er
 	if err := s.planDepartures(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(s.checkUnbindRequests(), s.checkConfirmations())
+	return cmp.Or(s.checkUnbindRequests(), s.checkDepartures(), s.checkConfirmations())
 }
 
 // decideBindings decides every binding. It reads each shard of the source, and passes its ledgers to visit.

@@ -66,7 +66,8 @@ type run struct {
 	Finished       []sourceProblem // the interrupted imports that the run has finished
 	// AwaitsUndo means that the run only skipped resources during an interrupted undo, and must be repeated after that.
 	AwaitsUndo bool
-	// FollowsLostRun means that a restored ledger already had changes of an export that the state lacks.
+	// FollowsLostRun means that a restored ledger already had changes of an export that the state lacks,
+	// or that such an export may depend on the run's change of a binding.
 	FollowsLostRun bool
 	// ChangesBindings means that the run has confirmed or ended a binding. The runs before and after it have
 	// different charts or persons, so none of them can be undone across it.
@@ -207,8 +208,8 @@ func (s *sourceState) markUndone(source string, number int64) error {
 			maxRunCount,
 		)
 	case undone.FollowsLostRun:
-		return fmt.Errorf("run %s cannot be undone, because the restored backup may have had some of its changes "+
-			"without their earlier states; import a new complete export instead", id)
+		return fmt.Errorf("run %s cannot be undone, because a restored backup may lack earlier states of its changes, "+
+			"or a later run that depends on them; import a new complete export instead", id)
 	}
 	isRepeated := false
 	for _, later := range slices.Backward(s.Runs) {

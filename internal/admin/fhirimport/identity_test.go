@@ -139,6 +139,7 @@ func TestOfTwoSourcesThatRaceForAChartOneIsBlocked(t *testing.T) {
 func TestKilledImportHoldsNoChartThatAnotherSourceThenTakes(t *testing.T) {
 	for writeCount, isKilled := 0, true; isKilled; writeCount++ {
 		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("south", formatAllergy("z", 1, "dust")))
 		first := c.newImport("south", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")).sharePatientIDs()
 		isKilled = c.killAfterWrites(first, writeCount)
 		c.checkError(c.newSharedImport(formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")), nil)

@@ -112,7 +112,7 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 	}
 	var previousKey string
 	visitLists := r.plan.VisitLists
-	if r.pass == passDepartures {
+	if r.pass == passDepartures && !r.source.IsUndo {
 		visitLists = r.plan.VisitDepartures
 	}
 	err := visitLists(ctx, func(list plan.List) error {
@@ -149,7 +149,7 @@ func (r *importRun) reportResult(list *listUpdate) error {
 	defer r.mutex.Unlock()
 	merged := list.result
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
-	if len(list.undoSteps) > 0 {
+	if len(list.undoSteps) > 0 && r.pass == passChanges {
 		if err := r.bindings.addLedgerRows(list.Key, merged.Ledger); err != nil {
 			return err
 		}

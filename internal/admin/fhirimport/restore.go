@@ -188,6 +188,9 @@ func (s *sourceState) addRestoreProblem(kind problemKind) {
 	s.HasCheckedBindings = false
 	s.addProblem(sourceProblem{Kind: kind})
 	if kind == problemRestoredLedger {
+		for index, earlier := range s.Runs { // a lost run may have used its bindings
+			s.Runs[index].FollowsLostRun = earlier.FollowsLostRun || (earlier.ChangesBindings && !earlier.isUndone())
+		}
 		for shard := range plan.ShardCount {
 			s.Shards.AddShard(shard) // the state may be older than some shards
 		}

@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,6 +52,19 @@ func (s *bindingStage) checkUnbindRequests() error {
 	}
 	return fmt.Errorf("source %q has no patient with the ID %.80q, so no list was written; expected the source's own ID",
 		s.source.Name, slices.Min(slices.Collect(maps.Values(s.unbindRequests))))
+}
+
+// checkDepartures refuses to end or move a binding while the lists may have entries that the ledger lacks, because
+// those would stay in the chart.
+func (s *bindingStage) checkDepartures() error {
+	isLeaving := func(confirmed verdict) bool { return confirmed.State.IsLeavingCharts() }
+	startsDeparture := len(s.unboundIDs) > 0 || slices.ContainsFunc(s.confirmed, isLeaving)
+	isRestoredLedger := func(problem sourceProblem) bool { return problem.Kind == problemRestoredLedger }
+	if startsDeparture && slices.ContainsFunc(s.state.Problems, isRestoredLedger) {
+		return errors.New("no patient can leave a chart while a restored ledger may lack some of its entries, " +
+			"so no list was written; resolve the conflict with the reason restored first")
+	}
+	return nil
 }
 
 // leaver is a patient whose entries leave its former charts in this run.

@@ -1,6 +1,7 @@
 package fhirimport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -68,15 +69,22 @@ func (c *Cluster) Undo(
 	if err != nil {
 		return r.result, err
 	}
-	err = r.executeUndo(ctx)
+	err = r.executeUndo(ctx, number)
 	return r.result, r.result.DescribeInterruption(err)
 }
 
 // executeUndo reverts the bindings last, because a patient stays bound if the remaining runs have stated its resources.
-func (r *importRun) executeUndo(ctx context.Context) error {
+func (r *importRun) executeUndo(ctx context.Context, number int64) error {
+	vacateCharts := func(ctx context.Context) error {
+		if r.options.IsDryRun || !r.state.findRun(number).ChangesBindings {
+			return nil
+		}
+		return r.mergeLists(ctx, passDepartures)
+	}
 	for _, phase := range []func(context.Context) error{
 		r.revertBaseURL,
 		r.bindings.storeReturns,
+		vacateCharts,
 		func(ctx context.Context) error { return r.mergeLists(ctx, passChanges) },
 		r.bindings.revertBindings,
 		r.bindings.reportBindingConflicts,
@@ -98,7 +106,7 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) (int, error) {
 		state, shardBytes, err := r.readShard(ctx, shard)
 		if err == nil {
-			err = r.bindings.queueReturns(state.Bindings)
+			err = cmp.Or(r.bindings.checkLostRuns(state.Bindings, number), r.bindings.queueReturns(state.Bindings))
 		}
 		if err != nil {
 			return 0, err

@@ -67,9 +67,11 @@ func (c *Chart) Decide(request Request) State {
 	case state.ChartID != "" && c.isBound(request.MemberID):
 		state.Objection = c.checkMember(request)
 	default:
+		// A restored ledger can have entries of a binding that has ended. The patient then holds the chart while it is blocked.
+		holdsChart := state.ChartID != "" && (request.HasEntries || state.IsBlocked())
 		state.Objection = c.checkApplicant(request)
 		state.ChartID = state.ClaimedChartID
-		if state.IsBlocked() && !request.HasEntries { // a restored ledger can have entries of a binding that has ended
+		if state.IsBlocked() && !holdsChart {
 			state.ChartID = ""
 		}
 	}
