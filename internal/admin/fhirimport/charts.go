@@ -67,7 +67,7 @@ func (c *chartShard) applyRequest(source string, request *chartRequest, confirma
 	id := identity.MemberID{Source: source, Patient: request.Verdict.Patient}
 	switch request.Operation {
 	case operationRelease:
-		chart.Release(id)
+		chart.Release(id, time.Now().UnixMicro())
 	case operationReturn:
 		chart.Return(id, time.Now().UnixMicro())
 	case operationReserve:

@@ -1,11 +1,14 @@
 package fhirimport
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 )
@@ -206,4 +209,25 @@ func TestManySkippedExportsNeedACompleteOne(t *testing.T) {
 	}
 	c.checkConflicts(c.newImport("south", lines...).sharePatientIDs().markComplete())
 	c.CheckLists(strings.Repeat("latex ", len(lines)) + "penicillin")
+}
+
+func TestRestoreDuringAKilledSwapLeavesNoEntryBehind(t *testing.T) {
+	lines := []string{formatPatient(7, "A", 1940), formatPatient(8, "B", 1990), formatAllergy("a", 7, "penicillin")}
+	for writeCount, isKilled := 0, true; isKilled; writeCount++ {
+		c := newNamedCluster(t, "first")
+		c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0", "8,1"))
+		saved := c.beginBackup().Finish()
+		swap := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1", "8,0")
+		conflicts := c.checkConflicts(swap, identityReason, identityReason)
+		isKilled = c.killAfterWrites(swap.resolveConflicts(merge.ConfirmIdentity, conflicts...), writeCount)
+		options := backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}, Overwrite: true}
+		if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrOtherPerson) {
+			requireNoError(t, err)
+		}
+		c.checkError(c.addPatientMap(c.newImport("north", formatAllergy("b", 8, "latex")), "7,1", "8,0"), nil)
+		codes := slices.Concat(c.ListCodes(formatKey(0)), c.ListCodes(patientKey))
+		if slices.Contains(codes, "latex") && (slices.Contains(codes, "penicillin") || slices.Contains(codes, "A")) {
+			t.Fatalf("after a kill at write %d chart 0 has %q, expected one person's entries", writeCount, codes)
+		}
+	}
 }

@@ -307,10 +307,13 @@ func (c *Chart) Reserve(id MemberID, hasPatient, isPersonLost bool) {
 	}
 }
 
-// Release makes a bound patient a former member.
-func (c *Chart) Release(id MemberID) {
+// Release makes a bound patient a former member. now is in Unix microseconds.
+func (c *Chart) Release(id MemberID, now int64) {
 	if !c.isBound(id) {
 		return
+	}
+	if c.ReassignedAt != 0 {
+		c.ReassignedAt = now // a backup during the undo of a reassignment may still have this patient's entries
 	}
 	former := Member{MemberID: id, Person: c.findMember(id).Person, IsFormer: true}
 	others := slices.DeleteFunc(slices.Clone(c.Members), func(member Member) bool { return member.MemberID == id })

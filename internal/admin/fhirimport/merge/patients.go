@@ -44,12 +44,13 @@ func (s Statement) resolvePatient(key string) fhir.SourcePatient {
 	return s.State.Patient
 }
 
-// MayBelongTo reports whether the list with key has, or may yet get, the row's resource as one of patient.
+// MayBelongTo reports whether the row of the list with key may be about patient. That includes a removed resource,
+// whose entry a restore can bring back.
 func (r Row) MayBelongTo(patient fhir.SourcePatient, key string) bool {
 	return slices.ContainsFunc(r.ListStatements(), func(statement Statement) bool {
 		owner := statement.resolvePatient(key)
 		mayBeListed := statement.State.Presence == order.Present || !r.GetBase().IsZero()
-		return mayBeListed && (owner == patient || owner == 0)
+		return owner == patient || (owner == 0 && mayBeListed)
 	})
 }
 
