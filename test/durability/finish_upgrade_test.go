@@ -2,6 +2,7 @@ package durability
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -159,4 +160,27 @@ func TestProgramsWithoutBallotsAreRefusedAfterTheUpgrade(t *testing.T) {
 		t.Errorf("a server of release 0.4.0 has changed the manifest, or reading it failed with %v", err)
 	}
 	f.requireReleasedRecords(f.ClientConfigPath())
+}
+
+// In the archive, each of these records was written by the request "first" and then by the request "second".
+func TestReleasedRequestIsNotRepeatedInBallots(t *testing.T) {
+	f, _ := unpackRelease(t, fourthRelease)
+	requireNoError(t, f.Start(f.ctx))
+	f.waitForStatus()
+	f.finishUpgrade()
+	token, err := f.ReadGatewayToken()
+	requireNoError(t, err)
+	for key, ifNoneMatch := range map[string][]string{"unconditional-requests": nil, "conditional-requests": {"*"}} {
+		url := f.GatewayURL() + "/v1/records/" + key
+		request, err := http.NewRequestWithContext(f.ctx, http.MethodPut, url, strings.NewReader("first"))
+		requireNoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Maskstore-Request-Id": {"first"}, "If-None-Match": ifNoneMatch}
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		if response.StatusCode/100 != 2 {
+			t.Errorf("the repeated request for %s got status %d, expected its earlier success", key, response.StatusCode)
+		}
+	}
+	f.requireExpectedValues(f.ClientConfigPath())
 }
