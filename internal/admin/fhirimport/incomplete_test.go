@@ -110,6 +110,31 @@ func TestListWithoutARedactedResourceIsIncompleteUntilThatIsResolved(t *testing.
 	c.checkDispenses("first")
 }
 
+func TestIncompleteVersionFollowsItsPatientToAnotherChart(t *testing.T) {
+	for _, hasEntry := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		if hasEntry {
+			c.checkConflicts(c.addPatientMap(c.newImport("north", formatCompleteDispense("first")), "0,0"))
+		}
+		c.checkConflicts(c.addPatientMap(c.newImport("north", redactedDispense), "0,0"), merge.ReasonIncompleteResource)
+		moved := c.addPatientMap(c.newImport("north", redactedDispense).markComplete(), "0,1")
+		conflicts := c.checkConflicts(moved, merge.ReasonIncompleteResource, merge.ReasonIdentity)
+		for range 2 {
+			c.checkConflicts(moved.resolveConflicts(merge.ConfirmIdentity, conflicts[1]), merge.ReasonIncompleteResource)
+			c.checkDispenses("")
+			c.checkMark("Patient/1/MedicationDispense", true)
+		}
+	}
+}
+
+func TestDeletionMarkerOfAnExcludedOrderMarksNoList(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatOrder("a", "stopped")).excludeStoppedOrders())
+	c.checkConflicts(c.newImport("north", `{"resourceType":"MedicationRequest","id":"a"}`), merge.ReasonIncompleteResource)
+	c.checkMark("Patient/0/MedicationRequest", false)
+	c.resolveAll(merge.TakeSource)
+}
+
 // newOversizedImport returns an import whose list of patient 0 has lines, and two resources that together exceed a value.
 func (c *testCluster) newOversizedImport(lines ...string) testImport {
 	large := strings.Repeat("x", wire.MaxValueBytes/2)

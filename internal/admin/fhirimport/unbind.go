@@ -103,7 +103,7 @@ func (s *bindingStage) planDeparture(leaving *leaver, key string, ledger merge.L
 			continue
 		}
 		for _, statement := range row.ListStatements() {
-			if state := statement.State; state.Presence == order.Present && state.Export.Sequence != 0 {
+			if state := statement.State; state.Presence >= order.Present && state.Export.Sequence != 0 {
 				gap := identity.Gap{Export: state.Export, Type: name.GetType(), Cause: identity.Removed}
 				leaving.gaps = identity.AddGap(leaving.gaps, gap)
 			}

@@ -49,7 +49,7 @@ func (s Statement) resolvePatient(key string) fhir.SourcePatient {
 func (r Row) MayBelongTo(patient fhir.SourcePatient, key string) bool {
 	return slices.ContainsFunc(r.ListStatements(), func(statement Statement) bool {
 		owner := statement.resolvePatient(key)
-		mayBeListed := statement.State.Presence == order.Present || !r.GetBase().IsZero()
+		mayBeListed := statement.State.Presence >= order.Present || !r.GetBase().IsZero()
 		return owner == patient || (owner == 0 && mayBeListed)
 	})
 }

@@ -101,14 +101,11 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		file.IsModifiedBefore(cmp.Or(known.Export.ModifiedAt, p.history.LastComplete[resourceType].ModifiedAt)) {
 		decision.order = order.Unordered
 	}
-	if decision.flags&flagIncomplete != 0 && decision.order != order.Older {
-		// Like an unordered version, it changes no list and waits for a later one.
-		decision.order = order.Unordered
-		decision.state.Presence = order.Incomplete
-		decision.text = nil
-	}
 	if decision.order == order.Older {
 		p.comparison.OutdatedCount++
+	}
+	if decision.flags&flagIncomplete != 0 && decision.order != order.Older {
+		return p.addIncompleteVersion(group, decision)
 	}
 	if decision.order != order.Newer && group.name.IsMedication() {
 		if err := p.checkMedicationCopies(group); err != nil {
@@ -181,7 +178,7 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 		} else if !isOwn && !isMedication && listed.state.Presence == order.Present {
 			listed.state.Presence, listed.state.Digest = order.Moved, fhir.Digest{}
 		}
-		isRemoval := listed.state.Presence < order.Present && listed.order != order.Older
+		isRemoval := listed.state.Presence != order.Present && listed.order != order.Older
 		// No lost line can cause an exclusion, so the limits on removals do not cover it.
 		if isRemoval && !isExcluded && slices.Contains(group.listedKeys, key) {
 			p.comparison.RemovalCount++

@@ -73,9 +73,13 @@ func (p *Plan) visitLists(ctx context.Context, addItem func(*List, fhir.Name, it
 }
 
 // addItem takes the change from the first item of a name, and its text from the first resource that has its digest.
-// A departure also counts after an item that is outdated.
+// A departure also counts after an item that is outdated, and replaces an incomplete version.
 func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 	hasChange := len(list.Changes) > 0 && list.Changes[len(list.Changes)-1].Name == name
+	if next.kind == kindDeparture && hasChange && list.Changes[len(list.Changes)-1].State.Presence == order.Incomplete {
+		list.Changes = list.Changes[:len(list.Changes)-1]
+		hasChange = false
+	}
 	if next.kind == kindDecision && next.order == order.Older {
 		if list.Checks.OutdatedNames == nil {
 			list.Checks.OutdatedNames = map[fhir.Name]bool{}
