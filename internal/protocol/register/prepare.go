@@ -138,6 +138,7 @@ func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	if r.group.UsesBallots {
 		request.Minimum = p.minimum
 		request.TicketID = p.options.TicketID
+		request.IsWriteBack = !p.requiredBase.IsZero() // An empty ballot must fit wherever a write-back would.
 		request.MinTurn = p.options.MinTurn
 	}
 	return request

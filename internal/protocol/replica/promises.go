@@ -53,7 +53,7 @@ func (r *Replica) makePromise(p *partition, role pki.Role, request *wire.Request
 	}
 	reply.Counter = highestCounter
 	reply.PendingCount = uint32(len(pending))
-	reply.RefusedValueBytes = r.getRefusedValueBytes(p, request.Record)
+	reply.RefusedValueBytes = r.getRefusedValueBytes(p, role, request)
 	if isShared {
 		return selected, status
 	}

@@ -45,13 +45,18 @@ func getMaxDeletionBytes(replaced storage.Location) int64 {
 	return (int64(replaced.ValueBytes)+1)/2 - 1 + int64(replaced.TableBytes)
 }
 
-// getRefusedValueBytes returns wire.Reply.RefusedValueBytes, by the rules of admitValue for a blind write. The caller holds p.mutex.
-func (r *Replica) getRefusedValueBytes(p *partition, record wire.RecordID) uint32 {
-	maxBytes := r.log.GetMaxValueBytes(storage.PriorityWrite)
+// getRefusedValueBytes returns wire.Reply.RefusedValueBytes, by the rules of admitValue for the Store that follows request.
+// The caller holds p.mutex.
+func (r *Replica) getRefusedValueBytes(p *partition, role pki.Role, request *wire.Request) uint32 {
+	priority := storage.PriorityWrite
+	if request.Kind == wire.KindPrepare && (request.IsWriteBack || role == pki.RoleRepair) {
+		priority = storage.PriorityRepair
+	}
+	maxBytes := r.log.GetMaxValueBytes(priority)
 	if maxBytes >= wire.MaxStoredBytes+wire.MaxTableBytes {
 		return 0
 	}
-	replaced := p.committed.getVersion(record).location
+	replaced := p.committed.getVersion(request.Record).location
 	maxDeletionBytes := min(getMaxDeletionBytes(replaced), r.log.GetMaxValueBytes(storage.PriorityDeletion))
 	return uint32(max(maxBytes, maxDeletionBytes, 0) + 1)
 }

@@ -18,6 +18,7 @@ var (
 		{Kind: KindPrepare, Minimum: exclusiveBallot, Cursor: MaxVersion, TicketID: 7, MinTurn: time.Millisecond},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), Table: []byte("table"), HighestRound: 301},
 		{Kind: KindStore, Version: low, IsReplaced: true},
+		{Kind: KindPrepare, Minimum: exclusiveBallot, IsWriteBack: true},
 		{Kind: KindInstall, Version: editedVersion, Table: []byte("table"), IsRecovery: true},
 		{Kind: KindFetch, Versions: []Version{editedVersion, low, plainVersion}, TableChoice: TableAny},
 		{Kind: KindReportTerms, ReportTerms: &ReportTermsRequest{Partitions: []uint32{1, 2}}},

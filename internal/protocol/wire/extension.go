@@ -17,6 +17,7 @@ const (
 	fieldIsReplaced
 	fieldTicketID
 	fieldMinTurn
+	fieldPreparesWriteBack
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -45,6 +46,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.IsReplaced, fieldIsReplaced)
 	fields.addIf(r.TicketID != 0, fieldTicketID)
 	fields.addIf(r.MinTurn.Microseconds() > 0, fieldMinTurn)
+	fields.addIf(r.Kind == KindPrepare && r.IsWriteBack, fieldPreparesWriteBack)
 	return fields
 }
 
@@ -98,6 +100,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		c.codeMicroseconds(&r.MinTurn)
 	}
 	if c.isDecoding {
+		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
 		r.IsReplaced = fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
