@@ -22,6 +22,7 @@ func asTombstone(operation Operation) Operation {
 
 func TestCheckDecidesKnownConditionalHistories(t *testing.T) {
 	put, deletion, putIf := newOperation(Write, 1, 0, 10), asTombstone(newOperation(Write, 1, 0, 10)), newPutIf(1, 1, 2, 20, 50)
+	successor := withOutcome(newPutIf(2, 2, 3, 30, 55), Unknown)
 	newGet := func(value ValueID, call time.Duration) Operation { return newOperation(Read, value, call, call+1) }
 	for name, test := range map[string]struct {
 		operations []Operation
@@ -33,6 +34,9 @@ func TestCheckDecidesKnownConditionalHistories(t *testing.T) {
 		"blind write follows":             {[]Operation{put, putIf, newOperation(Write, 3, 25, 30), newGet(3, 60)}, true},
 		"unknown outcome, applied late":   {[]Operation{put, withOutcome(putIf, Unknown), newGet(1, 60), newGet(2, 70)}, true},
 		"unknown outcome, never applied":  {[]Operation{put, withOutcome(putIf, Unknown), newPutIf(1, 1, 3, 60, 70)}, true},
+		"two unknown, never applied":      {[]Operation{put, withOutcome(putIf, Unknown), successor, newPutIf(1, 1, 4, 60, 70)}, true},
+		"two unknown, applied late":       {[]Operation{put, withOutcome(putIf, Unknown), successor, newGet(1, 60), newGet(3, 70)}, true},
+		"successor of a loser":            {[]Operation{put, withOutcome(putIf, Unknown), successor, newPutIf(1, 1, 4, 60, 70), newGet(3, 80)}, false},
 		"two winners":                     {[]Operation{put, putIf, newPutIf(1, 1, 3, 20, 50)}, false},
 		"two winners, one unknown":        {[]Operation{put, withOutcome(putIf, Unknown), newPutIf(1, 1, 3, 60, 70), newGet(2, 80)}, false},
 		"two winners in a row":            {[]Operation{put, putIf, newPutIf(1, 2, 3, 20, 50)}, false},

@@ -117,6 +117,7 @@ func groupByKey(operations History) [][]access {
 	for key, count := range counts {
 		accessesByKey[key] = make([]access, 0, count)
 	}
+	isEffective := findEffectiveWrites(operations)
 	for operation := range operations.All {
 		clockError := time.Duration(operation.ClockErrorMicroseconds) * time.Microsecond
 		next := access{
@@ -128,11 +129,14 @@ func groupByKey(operations History) [][]access {
 		} else if operation.Outcome != Succeeded && !next.isCorrupt {
 			continue
 		}
-		if operation.IsConditional {
-			// Whatever its outcome, the call has read the record.
+		// A write that takes effect has read the value that it found. One that never does
+		// may have found the value of another such write, and has shown it to nobody.
+		if operation.IsConditional && (operation.Outcome != Unknown || isEffective[keyedValue{operation.Key, operation.Value}]) {
 			accessesByKey[operation.Key] = append(accessesByKey[operation.Key], access{
-				start: next.start, end: operation.Return + clockError, value: operation.Found, isConflict: operation.IsConflict, expected: operation.Expected,
+				start: next.start, end: next.end, value: operation.Found, isConflict: operation.IsConflict, expected: operation.Expected,
 			})
+		}
+		if operation.IsConditional {
 			next.isConditional, next.expected, next.found = true, operation.Expected, operation.Found
 		}
 		if !operation.IsConflict || next.isCorrupt {

@@ -26,6 +26,9 @@ import (
 // maxConcurrentCrashCount bounds the partial writes in progress.
 const maxConcurrentCrashCount = 1024
 
+// crashedTurn is the turn for which the product's writers ask.
+const crashedTurn = 100 * time.Millisecond
+
 var errWriterCrashed = errors.New("the writer crashed")
 
 // crashWriters performs the writes of a CrashedWriters event over one set of connections.
@@ -54,7 +57,7 @@ func (e *experiment) crashWriters(ctx context.Context, generator *load.Generator
 		}
 		key := uint32(random.IntN(min(event.KeyCount, e.KeyCount)))
 		group := e.clusterMap.GetGroup(e.getPartition(key))
-		writer := &partialWriter{experiment: e, connections: connections, group: group, holders: drawHolders(group, event, random), storedCount: &storedCount}
+		writer := &partialWriter{experiment: e, connections: connections, holders: drawHolders(group, event, random), storedCount: &storedCount}
 		writers.Go(func() error { generator.InjectWrite(ctx, writer, key); return ctx.Err() })
 	}
 	if err := writers.Wait(); err != nil {
@@ -79,9 +82,9 @@ func drawHolders(group []uint16, event fault.Event, random *rand.Rand) []uint16 
 // partialWriter is a load.Client that crashes in the middle of its only Put.
 type partialWriter struct {
 	*experiment
-	connections    *coordinator.Coordinator
-	group, holders []uint16 // server indexes
-	storedCount    *atomic.Int64
+	connections *coordinator.Coordinator
+	holders     []uint16 // server indexes
+	storedCount *atomic.Int64
 }
 
 func (w *partialWriter) Get(context.Context, string) ([]byte, load.Trace, error) {
@@ -90,28 +93,23 @@ func (w *partialWriter) Get(context.Context, string) ([]byte, load.Trace, error)
 
 func (w *partialWriter) Put(ctx context.Context, key string, value []byte) (load.Trace, error) {
 	record := w.keyring.GetRecordID(key)
-	counter, isKnown := w.queryCounter(ctx, record)
-	if !isKnown || len(w.holders) == 0 {
+	nonce := rand.Uint64() | 1
+	prepared, err := w.connections.Prepare(ctx, record, register.PrepareOptions{
+		AllowsShared: true, IsPruned: true, Minimum: wire.RecordBallot{Nonce: nonce}, TicketID: nonce, MinTurn: crashedTurn,
+	})
+	if err != nil || !prepared.IsPromised || len(w.holders) == 0 {
 		return load.Trace{}, load.ErrUnavailable
 	}
-	request := wire.Request{Kind: wire.KindStore, Record: record}
+	request := wire.Request{Kind: wire.KindStore, Record: record, Table: prepared.Base.Table}
+	counter := max(prepared.Counter, prepared.Base.Version.Counter)
 	plaintext := envelope.Plaintext{Key: key, Writer: w.credentials.Identity().ID, Value: value}
 	request.Version, request.Value = w.keyring.Seal(record, counter+1, time.Now().UnixNano(), plaintext)
+	request.Version.RecordBallot = prepared.Ballot
+	request.Version.TableDigest = prepared.Base.Version.TableDigest
 	for range w.callServers(ctx, w.holders, request) {
 		w.storedCount.Add(1)
 	}
 	return load.Trace{}, errWriterCrashed
-}
-
-func (w *partialWriter) queryCounter(ctx context.Context, record wire.RecordID) (counter uint64, isKnown bool) {
-	var counters []uint64
-	for reply := range w.callServers(ctx, w.group, wire.Request{Kind: wire.KindQuery, Record: record}) {
-		counters = append(counters, reply.Counter)
-		if counter, isKnown = w.clusterMap.Thresholds().SelectCounter(counters); isKnown {
-			break
-		}
-	}
-	return counter, isKnown
 }
 
 // callServers sends request to every one of servers, and yields the successful replies as they arrive.

@@ -1,0 +1,35 @@
+package history
+
+type keyedValue struct {
+	key   uint32
+	value ValueID
+}
+
+// findEffectiveWrites returns the values of those conditional writes with an unknown outcome that must have taken
+// effect: a call that succeeded has found the value, or another write in the result has.
+func findEffectiveWrites(operations History) map[keyedValue]bool {
+	bases := map[keyedValue]keyedValue{}
+	for operation := range operations.All {
+		if operation.IsConditional && operation.Outcome == Unknown {
+			bases[keyedValue{operation.Key, operation.Value}] = keyedValue{operation.Key, operation.Found}
+		}
+	}
+	isEffective := map[keyedValue]bool{}
+	if len(bases) == 0 {
+		return isEffective
+	}
+	for operation := range operations.All {
+		found := keyedValue{operation.Key, operation.Value}
+		if operation.IsConditional {
+			found.value = operation.Found
+		}
+		if operation.Outcome != Succeeded || (operation.Kind == Write && !operation.IsConditional) {
+			continue
+		}
+		for base, isUnknown := bases[found]; isUnknown && !isEffective[found]; base, isUnknown = bases[found] {
+			isEffective[found] = true
+			found = base
+		}
+	}
+	return isEffective
+}
