@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -62,6 +63,13 @@ func (w *write) sealChange(current Record, successor wire.Version) ([]byte, erro
 	next, refusal, err := w.applyChange(current)
 	if err != nil || refusal != 0 {
 		return nil, cmp.Or(err, convertRefusal(refusal))
+	}
+	return w.sealGuarded(successor, next)
+}
+
+func (w *write) sealGuarded(successor wire.Version, next envelope.Plaintext) ([]byte, error) {
+	if err := w.checkGuard(); err != nil {
+		return nil, err
 	}
 	return w.sealValue(successor, next)
 }
@@ -144,5 +152,5 @@ func (d auxiliaryDocument) Seal(successor wire.Version) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.write.sealValue(successor, next)
+	return d.write.sealGuarded(successor, next)
 }

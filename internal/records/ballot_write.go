@@ -41,6 +41,7 @@ func (w *write) newProposerRequest() proposer.Request {
 		ID:            w.computeStoredRequestID(),
 		Expected:      w.Condition.OnlyVersion,
 		Change:        w.evaluateRequest,
+		Guard:         w.checkGuard,
 		RaisesHorizon: w.FollowsLostWrites,
 	}
 	if request.Expected == NeverWritten {
@@ -117,9 +118,6 @@ func (w *write) explainConflict(etag wire.Version) error {
 
 // SealAnnouncement implements proposer.Batcher.
 func (w *write) SealAnnouncement(message []byte) ([]byte, error) {
-	if err := w.checkGuard(); err != nil {
-		return nil, err
-	}
 	return w.env.store.sealMessage(w.id, proposer.AnnouncementVersion, message)
 }
 
@@ -130,7 +128,7 @@ func (w *write) OpenAnnouncement(sealed []byte) []byte {
 
 // ApplyPatches implements proposer.Batcher.
 func (w *write) ApplyPatches(
-	base register.ReadResult, slot wire.Version, patches [][]byte,
+	base register.ReadResult, slot wire.Version, patches [][]byte, minCount int,
 ) (stored []byte, outcomes []requesttable.Outcome, err error) {
 	current, err := w.openRecord(base)
 	if err != nil {
@@ -141,7 +139,7 @@ func (w *write) ApplyPatches(
 		refusal := document.applyEncodedPatch(patch)
 		outcomes = append(outcomes, convertToOutcome(refusal))
 		isChanged = isChanged || refusal == 0
-		if time.Since(startedAt) > maxBatchDuration {
+		if len(outcomes) >= minCount && time.Since(startedAt) > maxBatchDuration {
 			break
 		}
 	}

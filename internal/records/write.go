@@ -139,9 +139,6 @@ func (w *write) sealValue(version wire.Version, next envelope.Plaintext) (stored
 	if err := w.env.store.checkSuspension(w.env.ctx, w.id); err != nil {
 		return nil, err
 	}
-	if err := w.checkGuard(); err != nil {
-		return nil, err
-	}
 	next.Key = w.Key
 	_, stored, err = w.env.store.sealValue(w.env.ctx, w.id, version, next)
 	return stored, err

@@ -25,7 +25,17 @@ var batchMutations = []Mutation{
 	{
 		Name: "announced-request-fails-without-effect", File: "announcement.go",
 		Old: "c.isDelegated = true", New: "",
-		Test: "TestWaitingCallNeedsAVouchedResult",
+		Test: "TestPatchIsAnnouncedForEachValueUntilItsCallerGivesUp",
+	},
+	{
+		Name: "patch-applies-to-a-later-value", File: "batch.go",
+		Old: "other.BaseID != base.ValueID()", New: "false",
+		Test: "TestBatchHasOnlyVouchedAndUndecidedPatches", NeedsSchedule: true,
+	},
+	{
+		Name: "abandoned-write-takes-a-later-ballot", File: "exclusive.go",
+		Old: "err := c.checkGuard(); err != nil", New: "err := c.checkGuard(); err != nil && c.open == nil",
+		Test: "TestAbandonedWriteIsNotRepeatedInALaterBallot", NeedsSchedule: true,
 	},
 	{
 		Name: "batch-ignores-the-horizon", File: "announcement.go",

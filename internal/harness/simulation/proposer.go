@@ -212,7 +212,7 @@ var errExplained = errors.New("explained")
 func (c *patchCall) runPatch(patch []byte) (conditional.PatchResult, error) {
 	request := proposer.Request{Record: c.record.id, Patch: patch, Batcher: batcher{c.record, c}}
 	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
-		stored, outcomes, err := request.Batcher.ApplyPatches(current, slot, [][]byte{patch})
+		stored, outcomes, err := request.Batcher.ApplyPatches(current, slot, [][]byte{patch}, 1)
 		return proposer.Effect{Stored: stored, Outcome: outcomes[0]}, err
 	}
 	result, err := (&proposerCall{queuedCall: c.queuedCall}).runRequest(request)

@@ -108,7 +108,7 @@ func (b batcher) SealAnnouncement(message []byte) ([]byte, error) {
 func (batcher) OpenAnnouncement(sealed []byte) []byte { return sealed }
 
 func (b batcher) ApplyPatches(
-	current register.ReadResult, slot wire.Version, patches [][]byte,
+	current register.ReadResult, slot wire.Version, patches [][]byte, _ int,
 ) (stored []byte, outcomes []requesttable.Outcome, err error) {
 	document, err := b.patch.OpenDocument(current)
 	if err != nil {

@@ -13,6 +13,8 @@ const (
 	maxAnnouncementAge = time.Minute
 	// maxAnnouncedPatchBytes leaves room for an announcement's header and envelope.
 	maxAnnouncedPatchBytes = wire.MaxAnnouncementBytes - 512
+	// announcementOverheadBytes is about the size of those two.
+	announcementOverheadBytes = 128
 )
 
 // AnnouncementVersion is the version for which announcements are encrypted. No value has it,
@@ -42,7 +44,10 @@ type announcementHeader struct {
 	ID         uint64
 	Anchor     wire.Position // at or below the position of every entry that the announcement can cause
 	Generation uint64
-	UnixNano   int64
+	UnixNano   int64 // when the call took its ticket
+	// BaseID is the ValueID of the only value to which a patch may be applied. The call has seen that ID before it gave
+	// up, so the value is from no write that began later, and the patch of a failed call never follows such a write.
+	BaseID uint64
 }
 
 func (a *announcement) encode() []byte {
@@ -73,15 +78,39 @@ func (r *Request) selectAnnouncementKind() announcementKind {
 	return kindPatch
 }
 
-// announceRequest sets c.announcement, if other writers can decide the request. A plain write needs none.
-func (c *call) announceRequest() error {
-	if !c.request.canJoinBatch() || c.request.isPlain() || len(c.request.Patch) > maxAnnouncedPatchBytes {
+// countPatchBytes returns the argument for wire.TicketRequest.PatchBytes.
+func (r *Request) countPatchBytes() uint32 {
+	if !r.canJoinBatch() || r.IsUnconditional || len(r.Patch) > maxAnnouncedPatchBytes {
+		return 0
+	}
+	return uint32(len(r.Patch) + announcementOverheadBytes)
+}
+
+// announceReplaceable does nothing unless the request is unconditional and has an ID. A plain write needs no entry.
+func (c *call) announceReplaceable() error {
+	if !c.request.canJoinBatch() || !c.request.IsUnconditional || c.request.isPlain() {
 		return nil
 	}
 	// A correct member has committed a version at or above this position, so every later base is too.
 	c.lowerAnchor(c.ticket.committed)
-	header := announcementHeader{c.request.selectAnnouncementKind(), c.id, *c.anchor, c.generation, c.env.Now().UnixNano()}
-	own := announcement{header, c.request.Patch}
+	return c.sealAnnouncement(0)
+}
+
+// announcePatch lets other writers apply the patch to the value of base.
+func (c *call) announcePatch(base wire.Version) error {
+	c.lowerAnchor(base.Position())
+	c.announcedBaseIDs = append(c.announcedBaseIDs, base.ValueID())
+	return c.sealAnnouncement(base.ValueID())
+}
+
+func (c *call) sealAnnouncement(baseID uint64) error {
+	if err := c.checkGuard(); err != nil {
+		return err
+	}
+	own := announcement{patch: c.request.Patch, announcementHeader: announcementHeader{
+		Kind: c.request.selectAnnouncementKind(), ID: c.id, Anchor: *c.anchor,
+		Generation: c.generation, UnixNano: c.ticket.takenAt.UnixNano(), BaseID: baseID,
+	}}
 	sealed, err := c.request.Batcher.SealAnnouncement(own.encode())
 	if err != nil {
 		return changeError{err}

@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"cmp"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -16,9 +17,9 @@ type Batcher interface {
 	SealAnnouncement(message []byte) (sealed []byte, err error)
 	// OpenAnnouncement returns nil unless sealed is a result of SealAnnouncement for the same record.
 	OpenAnnouncement(sealed []byte) (message []byte)
-	// ApplyPatches is Request.Change for patches, of which the first is the caller's. It may stop after any patch,
-	// and returns the outcomes up to that one. stored is nil if no patch applies.
-	ApplyPatches(current register.ReadResult, slot wire.Version, patches [][]byte) (
+	// ApplyPatches is Request.Change for several patches. It may stop after any patch once it has applied
+	// minCount of them, and returns the outcomes up to that one. stored is nil if no patch applies.
+	ApplyPatches(current register.ReadResult, slot wire.Version, patches [][]byte, minCount int) (
 		stored []byte, outcomes []requesttable.Outcome, err error)
 }
 
@@ -66,12 +67,15 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 	return vouched
 }
 
-// selectBatch returns the collected requests that the call may decide on a base with table.
-func (c *call) selectBatch(table *requesttable.Table) (members []batchMember) {
+// selectBatch returns the collected requests that the call may decide on base, in order of their times.
+func (c *call) selectBatch(base wire.Version, table *requesttable.Table) (members []batchMember) {
 	now, selectedIDs := c.env.Now().UnixNano(), map[uint64]bool{c.id: true}
 	for _, sealed := range c.receiveCollection() {
 		other, isValid := decodeAnnouncement(c.request.Batcher.OpenAnnouncement(sealed))
 		if !isValid || other.Kind != c.request.selectAnnouncementKind() || other.Generation != c.generation {
+			continue
+		}
+		if other.Kind == kindPatch && other.BaseID != base.ValueID() {
 			continue
 		}
 		isRecent := max(now-other.UnixNano, other.UnixNano-now) <= maxAnnouncementAge.Nanoseconds()
@@ -80,27 +84,17 @@ func (c *call) selectBatch(table *requesttable.Table) (members []batchMember) {
 			members = append(members, batchMember{other, requesttable.Replaced})
 		}
 	}
+	slices.SortStableFunc(members, func(a, b batchMember) int { return cmp.Compare(a.UnixNano, b.UnixNano) })
 	return members
 }
 
 // evaluateBatch is evaluateRequest, and adds the requests that the members have sent with the call's turn.
 func (c *call) evaluateBatch(base register.ReadResult, table *requesttable.Table) (*proposal, error) {
-	members, change := c.selectBatch(table), c.request.Change
+	members, change := c.selectBatch(base.Version, table), c.request.Change
 	if len(members) > 0 && !c.request.IsUnconditional {
-		change = func(current register.ReadResult, slot wire.Version) (Effect, error) {
-			patches := [][]byte{c.request.Patch}
-			for _, member := range members {
-				patches = append(patches, member.patch)
-			}
-			stored, outcomes, err := c.request.Batcher.ApplyPatches(current, slot, patches)
-			if err != nil {
-				return Effect{}, err
-			}
-			members = members[:len(outcomes)-1]
-			for index := range members {
-				members[index].outcome = outcomes[index+1]
-			}
-			return Effect{Stored: stored, Outcome: outcomes[0]}, nil
+		change = func(current register.ReadResult, slot wire.Version) (effect Effect, err error) {
+			effect, members, err = c.applyPatches(current, slot, members)
+			return effect, err
 		}
 	}
 	p, err := c.evaluateChange(change, base, c.selectSlot(base.Version))
@@ -109,6 +103,30 @@ func (c *call) evaluateBatch(base register.ReadResult, table *requesttable.Table
 	}
 	p.members = members
 	return p, nil
+}
+
+// applyPatches returns the effect for the call's own patch, and the members that it has decided.
+// The earlier patches come first, because their callers may have given up before this call began.
+func (c *call) applyPatches(current register.ReadResult, slot wire.Version, members []batchMember) (Effect, []batchMember, error) {
+	var patches [][]byte
+	ownIndex := 0
+	for _, member := range members {
+		patches = append(patches, member.patch)
+		if member.UnixNano < c.ticket.takenAt.UnixNano() {
+			ownIndex++
+		}
+	}
+	patches = slices.Insert(patches, ownIndex, c.request.Patch)
+	stored, outcomes, err := c.request.Batcher.ApplyPatches(current, slot, patches, ownIndex+1)
+	if err != nil {
+		return Effect{}, nil, err
+	}
+	effect := Effect{Stored: stored, Outcome: outcomes[ownIndex]}
+	outcomes = slices.Delete(outcomes, ownIndex, ownIndex+1)
+	for index, outcome := range outcomes {
+		members[index].outcome = outcome
+	}
+	return effect, members[:len(outcomes)], nil
 }
 
 // isBatchUndecidedIn reports whether p may be added to a base with table. Another writer may have refused

@@ -77,9 +77,10 @@ type call struct {
 	nextPrepare register.PrepareOptions
 	contention  contention
 
-	ticket       ticket
-	announcement []byte        // encrypted; nil unless other writers may decide the request
-	collection   TicketAnswers // brings the other writers' announcements with the current turn; may be nil
+	ticket           ticket
+	announcement     []byte        // encrypted; nil unless other writers may decide the request
+	announcedBaseIDs []uint64      // of a patch's announcements so far
+	collection       TicketAnswers // brings the other writers' announcements with the current turn; may be nil
 }
 
 func newCall(env Environment, request Request) *call {
@@ -137,4 +138,14 @@ func (c *call) runAttempt() (*Result, error) {
 		return c.writeExclusive(prepared)
 	}
 	return c.writeShared(prepared)
+}
+
+func (c *call) checkGuard() error {
+	if c.request.Guard == nil {
+		return nil
+	}
+	if err := c.request.Guard(); err != nil {
+		return changeError{err}
+	}
+	return nil
 }

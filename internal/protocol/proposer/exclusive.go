@@ -74,6 +74,9 @@ func (c *call) storeBase(prepared *register.PrepareResult, conclude func(registe
 
 // storeProposal adds p to the base, whose request table it modifies.
 func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttable.Table, p *proposal) (*Result, error) {
+	if err := c.checkGuard(); err != nil {
+		return nil, err
+	}
 	c.addEntries(table, p)
 	options := register.StoreOptions{Version: p.etag, Value: p.effect.Stored, Table: table.Encode()}
 	if p.effect.Stored == nil {

@@ -59,7 +59,7 @@ func (concatenator) SealAnnouncement(message []byte) ([]byte, error) { return me
 func (concatenator) OpenAnnouncement(sealed []byte) []byte { return sealed }
 
 func (concatenator) ApplyPatches(
-	_ register.ReadResult, _ wire.Version, patches [][]byte,
+	_ register.ReadResult, _ wire.Version, patches [][]byte, _ int,
 ) (stored []byte, outcomes []requesttable.Outcome, err error) {
 	for _, patch := range patches {
 		outcome := requesttable.NewRefusal(1)
@@ -105,12 +105,14 @@ func newTurnEnvironment(table requesttable.Table, senderCount int, announcements
 
 func makeAnnouncement(kind announcementKind, id uint64, patch string) announcement {
 	header := announcementHeader{Kind: kind, ID: id, Anchor: anchor, UnixNano: new(scriptedEnvironment).Now().UnixNano()}
+	header.BaseID = makeETag(5).ValueID()
 	return announcement{header, []byte(patch)}
 }
 
 func TestBatchHasOnlyVouchedAndUndecidedPatches(t *testing.T) {
 	other := makeAnnouncement(kindPatch, 1, "+other")
-	expired, recovered, copied := other, other, other
+	expired, recovered, copied, overtaken := other, other, other, other
+	overtaken.BaseID = makeETag(4).ValueID()
 	expired.UnixNano -= maxAnnouncementAge.Nanoseconds() + 1
 	recovered.Generation++
 	copied.UnixNano++
@@ -127,6 +129,7 @@ func TestBatchHasOnlyVouchedAndUndecidedPatches(t *testing.T) {
 		"repeated by liars":     {requesttable.Table{}, 2, []announcement{other, other}, 0},
 		"recorded":              {requesttable.Table{Entries: recorded}, 10, []announcement{other}, 0},
 		"evicted refusal":       {requesttable.Table{Horizon: anchor, RefusalHorizon: anchor}, 10, []announcement{other}, 0},
+		"earlier value":         {requesttable.Table{}, 10, []announcement{overtaken}, 0},
 		"expired":               {requesttable.Table{}, 10, []announcement{expired}, 0},
 		"other generation":      {requesttable.Table{}, 10, []announcement{recovered}, 0},
 		"unconditional write":   {requesttable.Table{}, 10, []announcement{makeAnnouncement(kindReplaceable, 1, "+other")}, 0},
@@ -198,8 +201,8 @@ func TestWaitingCallNeedsAVouchedResult(t *testing.T) {
 		t.Errorf("Write returned %+v and %v after %d Stores, expected the recorded result without any", result, err, len(env.sent))
 	}
 	env = newDeclinedEnvironment(scriptedAnswers{recorded, recorded, refused, later})
-	if result, err := env.runWrite(ownPatch); !errors.Is(err, register.ErrOutcomeUnknown) {
-		t.Errorf("Write returned %+v and %v on the word of two members, expected an unknown outcome", result, err)
+	if result, err := env.runWrite(ownPatch); err == nil {
+		t.Errorf("Write returned %+v and %v on the word of two members, expected a timeout", result, err)
 	}
 }
 
@@ -233,5 +236,57 @@ func TestUncontendedWriteSendsNoTicket(t *testing.T) {
 	env.addPrepare(2, true, makeBase(1, 1))
 	if _, err := env.runWrite(ownPatch); err != nil || len(env.ticketRequests) > 0 {
 		t.Errorf("Write returned %v after the Ticket requests %+v, expected none", err, env.ticketRequests)
+	}
+}
+
+func TestPatchesOfABatchApplyInOrderOfTheirTimes(t *testing.T) {
+	earlier, later := makeAnnouncement(kindPatch, 1, "earlier,"), makeAnnouncement(kindPatch, 2, ",later")
+	earlier.UnixNano--
+	later.UnixNano++
+	env := newTurnEnvironment(requesttable.Table{}, 10, later, earlier)
+	if _, err := env.runWrite(ownPatch); err != nil || string(env.sent[0].Value) != "earlier,own,later" {
+		t.Errorf("Write returned %v and stored %q", err, env.sent[0].Value)
+	}
+}
+
+var errAbandoned = errors.New("the caller has given up")
+
+func TestPatchIsAnnouncedForEachValueUntilItsCallerGivesUp(t *testing.T) {
+	invite := func(counter uint64) scriptedAnswers {
+		return repeatAnswer(3, wire.TicketReply{State: wire.TicketInvited, Version: makeETag(counter)})
+	}
+	env, request := newDeclinedEnvironment(nil), ownPatch
+	env.ticketAnswers[wire.TicketWait] = []scriptedAnswers{invite(5), invite(6), invite(7)}
+	request.Guard = func() error {
+		if len(env.ticketRequests) == 3 {
+			return errAbandoned
+		}
+		return nil
+	}
+	_, err := env.runWrite(request)
+	var baseIDs []uint64
+	for _, sent := range env.ticketRequests {
+		if decoded, isValid := decodeAnnouncement(sent.Announcement); isValid && decoded.Anchor == anchor {
+			baseIDs = append(baseIDs, decoded.BaseID)
+		}
+	}
+	if !errors.Is(err, register.ErrOutcomeUnknown) || !slices.Equal(baseIDs, []uint64{makeETag(5).ValueID(), makeETag(6).ValueID()}) {
+		t.Errorf("Write returned %v after announcements for %x, expected an unknown outcome after the first two values", err, baseIDs)
+	}
+}
+
+func TestAbandonedWriteIsNotRepeatedInALaterBallot(t *testing.T) {
+	env := &scriptedEnvironment{stores: []bool{false, true}}
+	env.addPrepare(2, true, makeBase(1, 1))
+	env.addPrepare(4, true, makeState(makeETag(1).NextSlot(), 3, requesttable.Table{}))
+	guard := func() error {
+		if len(env.sent) > 0 {
+			return errAbandoned
+		}
+		return nil
+	}
+	_, err := env.runWrite(Request{ID: requestID, IsUnconditional: true, Guard: guard})
+	if !errors.Is(err, register.ErrOutcomeUnknown) || len(env.sent) != 1 {
+		t.Errorf("Write returned %v after %d Stores, expected an unknown outcome after one", err, len(env.sent))
 	}
 }

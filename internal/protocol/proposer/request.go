@@ -24,6 +24,10 @@ type Request struct {
 	// StoredBytes is the size of the result of Change, if that is known in advance.
 	StoredBytes int
 
+	// Guard, unless nil, is called after each Prepare in whose ballot the call would send its value, and before each
+	// announcement. An error ends the write. So the request never follows a write that began after Guard began to fail.
+	Guard func() error
+
 	// Patch, unless nil, is the request in the form that Batcher.ApplyPatches takes. Such a request has no condition.
 	Patch []byte
 	// Batcher, unless nil, lets a patch or an unconditional request share a version with others.

@@ -86,6 +86,9 @@ func (c *call) storeVersion(prepared *register.PrepareResult, options register.S
 		c.open = sent
 	}
 	c.contention.recordBallot(prepared.Ballot)
+	if !stored.IsStored && prepared.Ballot.IsExclusive() {
+		c.ticket.ignoresPassing = true // The members would let the ticket wait for the Commit of this very version.
+	}
 	c.ticket.recordStore(len(options.Value), stored.IsStored)
 	return stored, err
 }

@@ -114,6 +114,7 @@ func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) 
 		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()
 		arguments.RequestID = c.id
+		arguments.PatchBytes = c.request.countPatchBytes()
 		arguments.EndPosition = c.computeEndPosition()
 	}
 	return &wire.Request{Kind: wire.KindTicket, Record: c.request.Record, TicketID: c.ticket.id, Window: window, Ticket: arguments}

@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -17,6 +18,7 @@ type verdict uint8
 
 const (
 	verdictWaiting     verdict = iota
+	verdictInvited             // the call should announce its patch for a newer value
 	verdictNext                // the call should send its Prepare
 	verdictFinished            // b+1 members report the same committed result, so one of them is correct
 	verdictChanged             // the record has changed, but only a read shows how
@@ -28,6 +30,8 @@ type poll struct {
 	thresholds quorum.Thresholds
 	replies    []*wire.TicketReply // by member; nil without an answer
 	failed     quorum.Set
+	// acceptsInvitation reports whether the call would announce its patch for the value of base.
+	acceptsInvitation func(base wire.Version) bool
 }
 
 func newPoll(thresholds quorum.Thresholds) *poll {
@@ -61,12 +65,22 @@ func isNext(reply *wire.TicketReply) bool {
 	return reply.State == wire.TicketIsNext || reply.State == wire.TicketHasTurn
 }
 
-func isWaiting(reply *wire.TicketReply) bool { return reply.State == wire.TicketWaiting }
+func isWaiting(reply *wire.TicketReply) bool {
+	return reply.State == wire.TicketWaiting || reply.State == wire.TicketInvited
+}
 
 // findVouchedResult returns nil unless b+1 members have finished the ticket with the same result.
-func (p *poll) findVouchedResult() *wire.TicketReply {
+func (p *poll) findVouchedResult() *wire.TicketReply { return p.findVouchedReply(isFinished) }
+
+func (p *poll) findInvitation() *wire.TicketReply {
+	return p.findVouchedReply(func(reply *wire.TicketReply) bool {
+		return reply.State == wire.TicketInvited && p.acceptsInvitation(reply.Version)
+	})
+}
+
+func (p *poll) findVouchedReply(matches func(*wire.TicketReply) bool) *wire.TicketReply {
 	for _, result := range p.replies {
-		if result == nil || !isFinished(result) {
+		if result == nil || !matches(result) {
 			continue
 		}
 		voteCount := p.countReplies(func(other *wire.TicketReply) bool {
@@ -88,6 +102,8 @@ func (p *poll) judgeAnswers() verdict {
 		return verdictChanged
 	case p.countReplies(isNext) >= p.thresholds.Exclusion:
 		return verdictNext
+	case p.findInvitation() != nil:
+		return verdictInvited
 	case p.failed.Len() > p.thresholds.GroupSize-p.thresholds.WriteQuorum:
 		return verdictUnavailable
 	}
@@ -112,12 +128,18 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 	interval := max(minPollInterval, 2*c.contention.roundTime)
 	request := c.newTicketRequest(wire.TicketWait, min(interval, wire.MaxTicketWindow))
 	request.Ticket.Announcement = announcement
+	if count := len(c.announcedBaseIDs); count > 0 {
+		request.Ticket.BaseID = c.announcedBaseIDs[count-1]
+	}
 	c.ticket.state = ticketQueued
 	answers := c.env.SendTicket(request)
 	if answers.Generation() > c.epoch {
 		return nil, verdictUnavailable, register.ErrGenerationChanged
 	}
 	p := newPoll(answers.Thresholds())
+	p.acceptsInvitation = func(base wire.Version) bool {
+		return c.request.countPatchBytes() > 0 && !slices.Contains(c.announcedBaseIDs, base.ValueID())
+	}
 	isDecided, err := answers.Receive(interval, func(answer *TicketAnswer) bool {
 		p.recordAnswer(answer)
 		return p.judgeAnswers() != verdictWaiting
@@ -133,7 +155,7 @@ func (c *call) waitInQueue() (*Result, verdict, error) {
 	if c.ticket.order == nil {
 		c.ticket.order = new(c.ticket.committed)
 		c.ticket.takenAt = c.env.Now()
-		if err := c.announceRequest(); err != nil {
+		if err := c.announceReplaceable(); err != nil {
 			return nil, verdictUnavailable, err
 		}
 	}
@@ -146,11 +168,16 @@ func (c *call) waitInQueue() (*Result, verdict, error) {
 			c.ticket.state = ticketAbsent // A finished ticket delays nobody, and needs no release.
 			result, err := c.concludeFromTicket(p.findVouchedResult())
 			return result, reached, err
+		case reached == verdictInvited:
+			if err := c.announcePatch(p.findInvitation().Version); err != nil {
+				return nil, reached, err
+			}
 		case reached != verdictWaiting:
 			return nil, reached, nil
 		}
 		announcement = nil
-		if p.countReplies(func(reply *wire.TicketReply) bool { return reply.HasAnnouncement }) < p.thresholds.WriteQuorum {
+		holderCount := p.countReplies(func(reply *wire.TicketReply) bool { return reply.HasAnnouncement })
+		if reached == verdictInvited || holderCount < p.thresholds.WriteQuorum {
 			announcement = c.announcement
 		}
 	}
@@ -160,6 +187,8 @@ func (c *call) waitInQueue() (*Result, verdict, error) {
 func (c *call) concludeFromTicket(vouched *wire.TicketReply) (*Result, error) {
 	committed := register.ReadResult{Version: vouched.Version}
 	switch {
+	case vouched.State == wire.TicketRecorded && requesttable.Outcome(vouched.Outcome) == requesttable.Unknown:
+		return nil, ErrEntryEvicted
 	case vouched.State == wire.TicketRecorded:
 		c.isDelegated = true
 		return c.finishResult(&Result{Outcome: requesttable.Outcome(vouched.Outcome), ETag: vouched.Version}, committed)

@@ -60,10 +60,10 @@ func (r *Replica) inspectQueuedRecord(role pki.Role, request *wire.Request) (sta
 		return state, wire.StatusNoFloor
 	}
 	state.Committed = p.committed.getVersion(request.Record).version
-	state.HighestPosition = state.Committed.Position()
+	state.Highest = state.Committed
 	pending := p.pending[request.Record]
 	if len(pending) > 0 {
-		state.HighestPosition = pending[len(pending)-1].version.Position()
+		state.Highest = pending[len(pending)-1].version
 	}
 	_, state.HasTable = surveyVersions(&state.Committed, pending)
 	return state, wire.StatusOK

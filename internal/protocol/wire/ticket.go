@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // The writers of a contended record wait in a queue that each member of its group keeps in memory (docs/patches.md).
 
@@ -45,7 +48,14 @@ type TicketRequest struct {
 	EndPosition Position
 	// Announcement, unless empty, lets the writer that has the turn execute the request. It is encrypted.
 	Announcement []byte
+	// PatchBytes, unless 0, is the approximate size of the announcement that the call sends in TicketInvited.
+	PatchBytes uint32
+	// BaseID, with the announcement of a patch, is the ValueID of the only value to which that may be applied.
+	BaseID uint64
 }
+
+// ValueID returns the start of the digest of the value of v. Nobody can know it before that value is encrypted.
+func (v Version) ValueID() uint64 { return binary.BigEndian.Uint64(v.Digest[:]) }
 
 // TicketState is the state of a ticket on one server.
 type TicketState uint8
@@ -53,6 +63,7 @@ type TicketState uint8
 // The states of a ticket.
 const (
 	TicketWaiting  TicketState = iota // behind other tickets, or behind the Commit that would finish it
+	TicketInvited                     // waiting, and the next batch can include its patch if it is announced for the newest value
 	TicketIsNext                      // the server would execute its Prepare now, or hold it until its turn
 	TicketHasTurn                     // the server has executed its Prepare
 	TicketRecorded                    // the request table of a committed version has its RequestID
@@ -63,7 +74,8 @@ const (
 type TicketReply struct {
 	State           TicketState
 	HasAnnouncement bool // the server holds the ticket's announcement
-	// Version is the ETag of the table's entry in TicketRecorded, and the committed version in TicketPassed.
+	// Version is the newest version in TicketInvited, the ETag of the table's entry
+	// in TicketRecorded, and the committed version in TicketPassed.
 	Version       Version
 	Outcome       uint32   // TicketRecorded: of the table's entry
 	Announcements [][]byte // see TicketCollect; those of the other tickets, in order
@@ -81,6 +93,8 @@ func (c *codec) codeTicketRequest(r *Request) {
 	c.codeMicroseconds(&ticket.Lease)
 	c.codeBool(&ticket.IsPlain)
 	c.codeUint64(&ticket.RequestID)
+	c.codeUint32(&ticket.PatchBytes)
+	c.codeUint64(&ticket.BaseID)
 	c.codeQueueItem(&ticket.Announcement)
 }
 

@@ -16,6 +16,7 @@ const maxNextCount = 3
 type queue struct {
 	tickets []*ticket // in ascending order
 	turn    turn
+	newest  wire.Version // the highest version that the server is known to hold
 	// syncedNonce is that of the last version that became durable. HandleSync can overtake HandleStore.
 	syncedNonce uint64
 	budget      *budget
@@ -28,27 +29,28 @@ type queue struct {
 
 // ticket is one waiting call.
 type ticket struct {
-	id           uint64
-	order        wire.Position
-	unixMicro    uint64
-	clientID     string
-	isPlain      bool
-	announcement []byte // immutable
-	lease        time.Duration
-	expiresAt    time.Duration
+	id        uint64
+	order     wire.Position
+	unixMicro uint64
+	clientID  string
+	isPlain   bool
+	lease     time.Duration
+	expiresAt time.Duration
 
 	subscription subscription
 	held         *heldPrepare // nil unless its Prepare awaits the turn
 	completion
+	offer
 }
 
 // subscription is a ticket's latest request, to which the follow-ups belong.
 type subscription struct {
-	sendFollowUp   func(*wire.TicketReply)
-	expiresAt      time.Duration
-	remainingCount int
-	reportedState  wire.TicketState
-	collects       bool // the announcements are still due
+	sendFollowUp    func(*wire.TicketReply)
+	expiresAt       time.Duration
+	remainingCount  int
+	reportedState   wire.TicketState
+	reportedValueID uint64 // of the newest version at that time
+	collects        bool   // the announcements are still due
 }
 
 func compareTickets(a, b *ticket) int {
@@ -83,7 +85,7 @@ func (q *queue) listFirst() (first []*ticket) {
 // may finish is next only at the very front, because its Prepare would usually be wasted.
 func (q *queue) computeState(t *ticket, first []*ticket) wire.TicketState {
 	index := slices.Index(first, t)
-	mayBeFinished := t.announcement != nil || t.hasEndPosition()
+	mayBeFinished := t.announcement != nil || t.patchBytes > 0 || t.hasEndPosition()
 	switch {
 	case t.result != nil:
 		return t.result.State
@@ -91,6 +93,8 @@ func (q *queue) computeState(t *ticket, first []*ticket) wire.TicketState {
 		return wire.TicketHasTurn
 	case index == 0, index > 0 && !mayBeFinished:
 		return wire.TicketIsNext
+	case t.isInvited:
+		return wire.TicketInvited
 	}
 	return wire.TicketWaiting
 }
@@ -111,6 +115,7 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 	case wire.TicketWait:
 		q.endTurn(request.TicketID)
 	}
+	q.recordVersion(state.Highest)
 	isNew := t == nil
 	if isNew {
 		if !q.hasSpaceForTicket(caller.ClientID) {
@@ -121,13 +126,11 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 	t.lease = lease
 	t.setGoal(arguments)
 	if isNew {
-		t.coverIfReached(q.now, state.HighestPosition)
+		t.coverIfReached(q.now, state.Highest.Position())
 	}
 	t.finishIfDecided(state.Committed)
-	if t.announcement == nil && len(arguments.Announcement) > 0 && q.budget.hasSpace(t.clientID, len(arguments.Announcement)) {
-		t.announcement = slices.Clone(arguments.Announcement)
-		q.budget.addBytes(t.clientID, len(t.announcement))
-	}
+	q.storeAnnouncement(t, arguments)
+	q.updateInvitations()
 	t.subscription = subscription{
 		sendFollowUp:   caller.SendFollowUp,
 		expiresAt:      q.now + min(request.Window, wire.MaxTicketWindow),
@@ -158,7 +161,9 @@ func (q *queue) reportState(t *ticket, state wire.TicketState) *wire.TicketReply
 		reply = *t.result
 	}
 	reply.HasAnnouncement = t.announcement != nil
-	if state != wire.TicketWaiting {
+	if state == wire.TicketInvited {
+		reply.Version = q.newest
+	} else if state != wire.TicketWaiting {
 		t.expiresAt = min(t.expiresAt, q.now+t.lease)
 	}
 	if state == wire.TicketHasTurn && t.subscription.collects {
@@ -166,22 +171,8 @@ func (q *queue) reportState(t *ticket, state wire.TicketState) *wire.TicketReply
 		reply.Announcements = q.collectAnnouncements(t)
 	}
 	t.subscription.reportedState = state
+	t.subscription.reportedValueID = q.newest.ValueID()
 	return &reply
-}
-
-func (q *queue) collectAnnouncements(collector *ticket) (announcements [][]byte) {
-	freeBytes := wire.MaxCollectBytes
-	for _, t := range q.tickets {
-		if t == collector || t.announcement == nil || !t.needsTurn(q.now) {
-			continue
-		}
-		freeBytes -= wire.QueueItemOverheadBytes + len(t.announcement)
-		if freeBytes < 0 || len(announcements) == wire.MaxBatchCount {
-			break
-		}
-		announcements = append(announcements, t.announcement)
-	}
-	return announcements
 }
 
 // notifyTickets sends a follow-up to each subscribed ticket whose state has changed.
@@ -189,7 +180,9 @@ func (q *queue) notifyTickets() {
 	first := q.listFirst()
 	for _, t := range q.tickets {
 		state, open := q.computeState(t, first), &t.subscription
-		if state == open.reportedState || q.now >= open.expiresAt || open.remainingCount == 0 {
+		isInvitedAgain := state == wire.TicketInvited && open.reportedValueID != q.newest.ValueID()
+		hasChanged := state != open.reportedState || isInvitedAgain
+		if !hasChanged || q.now >= open.expiresAt || open.remainingCount == 0 {
 			continue
 		}
 		open.remainingCount--

@@ -190,9 +190,34 @@ func TestTicketIsFinishedOnlyByTheCommitOfItsEntry(t *testing.T) {
 	f.checkState(2, wire.TicketIsNext)
 }
 
+func TestPatchIsInvitedAgainForEachNewValue(t *testing.T) {
+	f, patch := newFixture(t), wire.TicketRequest{PatchBytes: 100}
+	newest := wire.Version{Counter: 1, Digest: [32]byte{1}}
+	for writer := range uint64(3) {
+		f.sendTicket(writer+1, patch)
+	}
+	f.checkState(2, wire.TicketInvited)
+	patch.Announcement = []byte("patch")
+	f.sendTicket(2, patch)
+	f.sendTicket(3, patch)
+	f.checkState(2, wire.TicketWaiting)
+	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: newest}, true)
+	f.checkState(2, wire.TicketInvited)
+	f.sendTicket(1, wire.TicketRequest{Action: wire.TicketCollect, PatchBytes: 100})
+	f.sendPrepare(1)
+	patch.BaseID = f.replies[2].Version.ValueID()
+	f.sendTicket(2, patch)
+	f.checkDecision(1, Hold)
+	f.advanceTime(testLease / 4) // The third writer has crashed.
+	f.checkDecision(1, Execute)
+	if collected := f.replies[1].Announcements; len(collected) != 1 {
+		t.Errorf("the collected announcements are %q, expected only the one for the newest value", collected)
+	}
+}
+
 func TestHeldCounterDelaysAPlainTicketOnlyOnce(t *testing.T) {
 	f, plain := newFixture(t), wire.TicketRequest{IsPlain: true, EndPosition: wire.Position{Counter: 5}}
-	f.state.HighestPosition = plain.EndPosition
+	f.state.Highest = wire.Version{Counter: 5}
 	f.sendTicket(1, plain)
 	f.sendPrepare(1)
 	f.checkDecision(1, Decline)
@@ -238,7 +263,7 @@ func TestRandomRequestsLeakNothing(t *testing.T) {
 				func() { f.advanceTime(time.Duration(number) * 10 * time.Millisecond) },
 				func() {
 					action, end := wire.TicketAction(random.IntN(4)), wire.Position{Counter: number}
-					f.sendTicket(writer, wire.TicketRequest{Action: action, EndPosition: end, Announcement: make([]byte, number)})
+					f.sendTicket(writer, wire.TicketRequest{Action: action, EndPosition: end, Announcement: make([]byte, number), PatchBytes: uint32(writer % 2)})
 				},
 			}
 			actions[random.IntN(len(actions))]()

@@ -36,9 +36,9 @@ type Resume func(now time.Duration, decision Decision)
 
 // RecordState is what the server holds of a record.
 type RecordState struct {
-	Committed       wire.Version
-	HighestPosition wire.Position // of the committed, pending and unsynced versions
-	HasTable        bool          // one of those has a request table, so the server executes a Query as a Prepare
+	Committed wire.Version
+	Highest   wire.Version // of the committed, pending and unsynced versions
+	HasTable  bool         // one of those has a request table, so the server executes a Query as a Prepare
 }
 
 // Caller is the sender of a Ticket request.
@@ -67,6 +67,7 @@ func (t *Table) updateQueue(now time.Duration, record wire.RecordID, creates boo
 	q.hasSharedTurn = t.shared.isProtected(now, record)
 	q.removeExpired()
 	change(q)
+	q.updateInvitations()
 	q.grantTurn()
 	q.notifyTickets()
 	callbacks := q.callbacks
@@ -122,6 +123,7 @@ func (t *Table) HandleStore(now time.Duration, request *wire.Request, isAdmitted
 	t.updateQueue(now, request.Record, false, func(q *queue) {
 		q.endTurnOfNonce(request.Version.RecordBallot.Nonce, isAdmitted)
 		if isAdmitted {
+			q.recordVersion(request.Version)
 			q.coverTickets(request.Version, request.Table)
 		}
 	})

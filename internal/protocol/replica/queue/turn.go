@@ -37,7 +37,7 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 	q.endTurn(request.TicketID)
 	isUndecided := t == nil || t.needsTurn(q.now)
 	isFirst := len(first) == 0 || first[0] == t
-	isIdle := q.turn == turn{} && !q.hasSharedTurn
+	isIdle := q.turn == turn{} && !q.hasSharedTurn && !q.awaitsAnnouncements(t)
 	if isIdle && isUndecided && isFirst {
 		q.turn = turn{request.TicketID, nonce, q.now + minTurn}
 		return Execute
@@ -66,7 +66,8 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 func (q *queue) grantTurn() {
 	first := q.listFirst()
 	isProtected := q.hasSharedTurn || q.now < q.turn.protectedUntil
-	if len(first) > 0 && first[0].held != nil && !isProtected {
+	isReady := len(first) > 0 && first[0].held != nil && !q.awaitsAnnouncements(first[0])
+	if isReady && !isProtected {
 		t := first[0]
 		q.turn = turn{t.id, t.held.nonce, q.now + t.held.minTurn}
 		q.resumePrepare(t, Execute)
