@@ -1,5 +1,7 @@
 # Why import does not stamp each statement with a person
 
+[Bindings](import-bindings.md) have since replaced the design that this entry defends.
+
 Four model-run testers in a row found holes in the withholding of disputed charts. The proposal was one rule: bind each source and chart to a person,
 stamp each statement with its person, and withhold those whose stamp differs. It was judged from the code, and not built, because it removes too little.
 

@@ -1,0 +1,51 @@
+# Import binds each patient of a source to a chart
+
+## The problem
+
+Release 0.4.0 compared Patients while it merged their lists, and withheld the other lists' resources during a dispute. Each way past that comparison
+got its own field: the ledger had twelve, and import had 18 conflict reasons. Five known bugs remained. A property test with mostly wrong maps
+mixed two persons' allergies in 319 of 1,000 seeds, and an equal birth date alone counted as one person.
+
+The cause was common to all. Whether a chart was disputed was derived, in each merge, from state that clients, deletions, undos and restores can change.
+
+## The rule
+
+A source changes a chart only while a durable binding ties its patient to that chart. `docs/import-identity.md` has the consequences.
+Import now has separate stages: `identity` gives one verdict for each patient, `order` finds the newest statement, `merge` knows nothing about persons, and `ledger` has the stored formats.
+
+A prototype with one record for all bindings gave 0 of 1,000 seeds. It had no sharding, upgrade, restore or removal. With those, the code is longer than what it replaced,
+not shorter as the prototype suggested: LINES. The rules themselves are in one package without I/O.
+
+## Decisions
+
+The alternatives in this table were judged from the design, and not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where are bindings stored? | In the source's own 4,096 ledger shards, by patient. A second set of 4,096 shards, shared by all sources, lists each chart's members. | One record for each chart doubles the conditional writes of a first import. Only shared shards make every daily import read all patients of the cluster. Only a source's own shards let two sources take one chart at once. |
+| How do the two records stay consistent? | The binding is written first, then the chart, whose conditional write repeats the verdict. One flag in the source's state is false until the command ends; the next command then derives the bindings from the ledger and asks every chart again. | A third write to commit the binding. The flag also covers upgraded and restored ledgers, so there is one recovery path. |
+| What happens to a blocked resource? | It is dropped, and the binding records a gap for its export and type. | Storing it, as before, needs a rule for whose resource it is when it is released. Most of the old bugs were in that rule. |
+| How do entries follow a confirmed move? | The confirmation is refused unless its export has all of them. They leave the old chart in a first pass. | Copying entries between lists needs the new chart written first, which mixes a swapped pair. Removing them without an export leaves an allergy in no chart. |
+| Does an undo free the chart? | The binding ends, but the chart keeps the person. | Clinicians may have added entries for that person, and a backup may have the lists. |
+| What about a patient without a Patient? | It binds only to a chart that has never had one. | Admitting it lets an allergy-only export with a wrong map fill any chart. |
+| Does a dispute end when the source returns to the first name? | No. | An old export that arrives late looks the same, and the next one without a Patient would be stored. |
+| Can a restore write an old list into a reassigned chart? | No. The chart stores the time of the confirmation. | Tracking each person's period refuses fewer backups, but needs a history for each chart. The chosen check compares the clocks of two hosts. |
+| How many conflict reasons? | Ten, grouped by what is wrong, with a sentence for the cause | |
+
+Bindings store hashes of names and birth dates. They are in encrypted records, and are not meant to resist guessing.
+
+## What failed
+
+- **A gap closed by the export's sequence number.** The fingerprint covers the rewritten references, so the same files with a corrected map were a new export.
+  They closed no gap, and an old export of a reused ID passed as new. Exports now also have a fingerprint of their unchanged input.
+- **A gap for every patient of a blocked chart.** The chart's rightful patient got a conflict for the intruder's resources.
+- **A contradicting placeholder for a Patient that is no longer listed.** After an undo and the restore of the ledger, a correct map needed a confirmation (seed 156 of the test with correct maps).
+  The placeholder now belongs to the chart, and only to a patient that was never its member.
+- **Counting every confirmed patient as a person.** In a cluster without Patients, a chart that had been confirmed once refused all later patients (seed 634 of the operator model).
+- **Three mixed charts in about 10,000 seeds**, after 9,000 others had passed. Each has a test of its own now:
+  a killed undo of a swap returned one list before it had emptied the next (104430); the undo of a swap ignored a run that a restored ledger had lost (103882);
+  and a restore during a killed move brought back entries whose rows already counted as removed (SEED3).
+
+## Evidence
+
+EVIDENCE
