@@ -47,12 +47,11 @@ type listUpdate struct {
 	isBlocked                   bool // see merge.Input
 }
 
-// newListUpdate drops the changes of a blocked chart's list. Its merge then only reports the list's open conflicts.
 func (r *importRun) newListUpdate(list plan.List) *listUpdate {
-	if r.pass == passChanges && r.bindings.blocked.HasList(list.Key) {
-		return &listUpdate{List: plan.List{Key: list.Key}, isBlocked: true}
+	update := &listUpdate{List: list, isBlocked: r.bindings.blocked.HasList(list.Key)}
+	if update.isBlocked {
+		update.Checks = merge.Checks{} // an undo plans its Medications for every list
 	}
-	update := &listUpdate{List: list}
 	for _, change := range list.Changes {
 		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(r.source.Name, change.Name), change.Text)
 	}
@@ -72,7 +71,7 @@ func (b *batch) run(ctx context.Context) error {
 		list.ledger, list.startedAt = shard.Ledgers[list.Key], time.Now().UnixMicro()
 		list.oldConflicts, list.undoSteps = list.ledger.Conflicts, undoSteps[list.Key]
 		if b.pass == passDepartures {
-			list.undoSteps = selectAdditions(list.undoSteps)
+			list.undoSteps = selectAdditions(list.undoSteps, b.undoneRun)
 		}
 	}
 	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {

@@ -77,7 +77,7 @@ type historyRunner struct {
 	setups         map[string][]string
 	killsCommands  bool
 	imports        map[string]testImport // by run ID
-	exclusiveCodes [][]string            // pairs of codes that chart 0 must never have together
+	exclusiveCodes [][]string            // pairs of codes that no chart may have together
 	savedConflicts []merge.Conflict
 	savedBackup    *backup.Backup
 	savedValue     []byte // of the Patient record of chart 0
@@ -334,9 +334,11 @@ func (r *historyRunner) runWithKills(command historyCommand) []merge.Conflict {
 			return conflicts
 		}
 		for _, pair := range r.exclusiveCodes {
-			if codes := slices.Concat(r.ListCodes(patientKey), r.ListCodes(formatKey(0))); slices.Contains(codes, pair[0]) &&
-				slices.Contains(codes, pair[1]) {
-				r.t.Fatalf("after %d writes chart 0 has %q, expected at most one of %q", writeCount, codes, pair)
+			for chart := range 2 {
+				codes := slices.Concat(r.ListCodes(formatListKey(chart, patientType)), r.ListCodes(formatKey(chart)))
+				if slices.Contains(codes, pair[0]) && slices.Contains(codes, pair[1]) {
+					r.t.Fatalf("after %d writes chart %d has %q, expected at most one of %q", writeCount, chart, codes, pair)
+				}
 			}
 		}
 	}

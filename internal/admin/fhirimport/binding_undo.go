@@ -84,13 +84,14 @@ func (s *bindingStage) storeReturns(ctx context.Context) error {
 	return s.storeCharts(ctx)
 }
 
-// selectAdditions returns the steps of the resources that the undo removes from a list. steps are newest first.
-func selectAdditions(steps []merge.Step) []merge.Step {
+// selectAdditions returns the steps by which the run with number has added resources to a list. steps are newest first.
+func selectAdditions(steps []merge.Step, number int64) []merge.Step {
+	steps = slices.DeleteFunc(slices.Clone(steps), func(step merge.Step) bool { return step.RunNumber != number })
 	wasListed := map[fhir.Name]bool{}
 	for _, step := range steps {
 		wasListed[step.Name] = !step.Base.IsZero()
 	}
-	return slices.DeleteFunc(slices.Clone(steps), func(step merge.Step) bool { return wasListed[step.Name] })
+	return slices.DeleteFunc(steps, func(step merge.Step) bool { return wasListed[step.Name] })
 }
 
 // revertBindings takes the undone runs back from the bindings and the charts. The charts come first, because only

@@ -211,23 +211,42 @@ func TestManySkippedExportsNeedACompleteOne(t *testing.T) {
 	c.CheckLists(strings.Repeat("latex ", len(lines)) + "penicillin")
 }
 
-func TestRestoreDuringAKilledSwapLeavesNoEntryBehind(t *testing.T) {
+func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
+	t.Parallel()
 	lines := []string{formatPatient(7, "A", 1940), formatPatient(8, "B", 1990), formatAllergy("a", 7, "penicillin")}
-	for writeCount, isKilled := 0, true; isKilled; writeCount++ {
-		c := newNamedCluster(t, "first")
-		c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0", "8,1"))
-		saved := c.beginBackup().Finish()
-		swap := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1", "8,0")
-		conflicts := c.checkConflicts(swap, identityReason, identityReason)
-		isKilled = c.killAfterWrites(swap.resolveConflicts(merge.ConfirmIdentity, conflicts...), writeCount)
-		options := backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}, Overwrite: true}
-		if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrOtherPerson) {
-			requireNoError(t, err)
-		}
-		c.checkError(c.addPatientMap(c.newImport("north", formatAllergy("b", 8, "latex")), "7,1", "8,0"), nil)
-		codes := slices.Concat(c.ListCodes(formatKey(0)), c.ListCodes(patientKey))
-		if slices.Contains(codes, "latex") && (slices.Contains(codes, "penicillin") || slices.Contains(codes, "A")) {
-			t.Fatalf("after a kill at write %d chart 0 has %q, expected one person's entries", writeCount, codes)
+	latex := formatAllergy("b", 8, "latex")
+	for name, runSteps := range map[string]func(*testCluster, *backup.Backup){
+		"a restore": func(c *testCluster, saved *backup.Backup) {
+			options := backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}, Overwrite: true}
+			if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrOtherPerson) {
+				requireNoError(t, err)
+			}
+			c.checkError(c.addPatientMap(c.newImport("north", latex), "7,1", "8,0"), nil)
+		},
+		"another source": func(c *testCluster, _ *backup.Backup) {
+			c.checkError(c.newImport("north"), nil)
+			c.checkError(c.addPatientMap(c.newImport("south", slices.Concat(lines, []string{latex})...), "7,1", "8,0"), nil)
+		},
+		"the former map": func(c *testCluster, _ *backup.Backup) {
+			runner := &historyRunner{testCluster: c, imports: map[string]testImport{}}
+			runner.runAfterDryRun(runner.parseCommand("north", []string{"map=7:0,8:1", "8:latex"}), c.readAllEntries())
+		},
+	} {
+		for writeCount, isKilled := 0, true; isKilled; writeCount++ {
+			c := newNamedCluster(t, "first")
+			c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0", "8,1"))
+			saved := c.beginBackup().Finish()
+			swap := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1", "8,0")
+			conflicts := c.checkConflicts(swap, identityReason, identityReason)
+			isKilled = c.killAfterWrites(swap.resolveConflicts(merge.ConfirmIdentity, conflicts...), writeCount)
+			runSteps(c, saved)
+			for chart := range 2 {
+				codes := fmt.Sprint(c.ListCodes(formatKey(chart)), c.ListCodes(formatListKey(chart, patientType)))
+				persons := strings.NewReplacer("penicillin", "A", "latex", "B").Replace(codes)
+				if strings.Contains(persons, "A") && strings.Contains(persons, "B") {
+					t.Fatalf("after %d writes and %s chart %d has %s, expected one person's entries", writeCount, name, chart, codes)
+				}
+			}
 		}
 	}
 }

@@ -53,6 +53,7 @@ type importRun struct {
 	dryRunMedications sync.Map
 	bindings          *bindingStage
 	unboundIDs        []string // the source's IDs of the patients whose bindings the command ends
+	undoneRun         int64    // the number of the run that the command undoes, or 0
 	pass              mergePass
 
 	legacyOnce sync.Once

@@ -43,6 +43,7 @@ func (c *Cluster) Undo(
 	}
 	r.source = merge.Source{Name: source, OwnsLegacyLists: sources[0].OwnsLegacyLists, IsUndo: true}
 	r.definesPatientIDs = sources[0].DefinesPatientIDs
+	r.undoneRun = number
 	r.result.RunID = formatRunID(source, number)
 	markUndone := func(state *sourceState) error { return state.markUndone(source, number) }
 	// The state is marked only once the logs have been read, so that a missing part changes nothing.
@@ -69,14 +70,14 @@ func (c *Cluster) Undo(
 	if err != nil {
 		return r.result, err
 	}
-	err = r.executeUndo(ctx, number)
+	err = r.executeUndo(ctx)
 	return r.result, r.result.DescribeInterruption(err)
 }
 
 // executeUndo reverts the bindings last, because a patient stays bound if the remaining runs have stated its resources.
-func (r *importRun) executeUndo(ctx context.Context, number int64) error {
+func (r *importRun) executeUndo(ctx context.Context) error {
 	vacateCharts := func(ctx context.Context) error {
-		if r.options.IsDryRun || !r.state.findRun(number).ChangesBindings {
+		if r.options.IsDryRun || !r.state.findRun(r.undoneRun).ChangesBindings {
 			return nil
 		}
 		return r.mergeLists(ctx, passDepartures)

@@ -3,6 +3,7 @@ package identity
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -100,7 +101,7 @@ func (c *Chart) checkApplicant(request Request) Objection {
 	var isMatch bool
 	switch {
 	case len(bound) > 0:
-		isMatch = slices.ContainsFunc(bound, person.Matches)
+		isMatch = c.matchesSource(person)
 	case len(former) > 0 || ownPerson != nil:
 		isMatch = !slices.ContainsFunc(former, func(other Person) bool { return !person.Matches(other) }) &&
 			(ownPerson == nil || (request.Person != nil && person.matchesOrEquals(*ownPerson)))
@@ -120,6 +121,19 @@ func (c *Chart) checkApplicant(request Request) Objection {
 		return OtherPerson
 	}
 	return Unproven
+}
+
+// matchesSource reports whether person matches all that one source has bound to the chart. A source has two different
+// persons there if a swap of their charts was interrupted, and the chart may then have the entries of either.
+func (c *Chart) matchesSource(person Person) bool {
+	matchesAll := map[string]bool{} // by source
+	for _, member := range c.Members {
+		if !member.IsFormer && member.Person != nil && member.SameAs == 0 {
+			hasMatched, hasEarlier := matchesAll[member.Source]
+			matchesAll[member.Source] = (hasMatched || !hasEarlier) && person.Matches(*member.Person)
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(matchesAll)), true)
 }
 
 // checkMember judges a patient that is bound to the chart. Only a contradiction blocks it.

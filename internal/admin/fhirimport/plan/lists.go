@@ -20,8 +20,25 @@ type List struct {
 
 // VisitLists calls visit for each list until it fails: in the order of GetPhase,
 // and then of their shards. The lists do not depend on the order of the files or of their lines.
+// A blocked list has only the changes of AddDeparture.
 func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
-	return p.visitLists(ctx, p.addItem, func(list List) error {
+	var isBlocked bool // of the list whose items are being added
+	var checkedKey string
+	addItem := func(list *List, name fhir.Name, next item, isFirst bool) {
+		if list.Key != checkedKey {
+			checkedKey = list.Key
+			isBlocked = p.history.Blocked != nil && p.history.Blocked.HasList(list.Key)
+		}
+		if isBlocked {
+			p.addDeparture(list, name, next, isFirst)
+		} else {
+			p.addItem(list, name, next, isFirst)
+		}
+	}
+	return p.visitLists(ctx, addItem, func(list List) error {
+		if isBlocked {
+			return visit(List{Key: list.Key, Changes: list.Changes})
+		}
 		if p.CompleteTypes[path.Base(list.Key)] {
 			list.Complete = p.history.Export
 		}
@@ -31,17 +48,19 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 
 // VisitDepartures is VisitLists with only the changes of AddDeparture.
 func (p *Plan) VisitDepartures(ctx context.Context, visit func(List) error) error {
-	addDeparture := func(list *List, name fhir.Name, next item, _ bool) {
-		if next.kind == kindDeparture {
-			p.addItem(list, name, next, false)
-		}
-	}
-	return p.visitLists(ctx, addDeparture, func(list List) error {
+	return p.visitLists(ctx, p.addDeparture, func(list List) error {
 		if len(list.Changes) == 0 {
 			return nil
 		}
 		return visit(List{Key: list.Key, Changes: list.Changes})
 	})
+}
+
+// addDeparture is addItem for only the items of AddDeparture.
+func (p *Plan) addDeparture(list *List, name fhir.Name, next item, _ bool) {
+	if next.kind == kindDeparture {
+		p.addItem(list, name, next, false)
+	}
 }
 
 func (p *Plan) visitLists(ctx context.Context, addItem func(*List, fhir.Name, item, bool), visit func(List) error) error {
