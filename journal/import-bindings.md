@@ -14,7 +14,7 @@ A source changes a chart only while a durable binding ties its patient to that c
 Import now has separate stages: `identity` gives one verdict for each patient, `order` finds the newest statement, `merge` knows nothing about persons, and `ledger` has the stored formats.
 
 A prototype with one record for all bindings gave 0 of 1,000 seeds. It had no sharding, upgrade, restore or removal. With those, the code is longer than what it replaced,
-not shorter as the prototype suggested: LINES. The rules themselves are in one package without I/O.
+not shorter as the prototype suggested: the commit adds about 3,900 lines outside tests and removes 1,900, counting renamed identifiers in both. The rules themselves are in one package without I/O.
 
 ## Decisions
 
@@ -42,10 +42,15 @@ Bindings store hashes of names and birth dates. They are in encrypted records, a
 - **A contradicting placeholder for a Patient that is no longer listed.** After an undo and the restore of the ledger, a correct map needed a confirmation (seed 156 of the test with correct maps).
   The placeholder now belongs to the chart, and only to a patient that was never its member.
 - **Counting every confirmed patient as a person.** In a cluster without Patients, a chart that had been confirmed once refused all later patients (seed 634 of the operator model).
-- **Three mixed charts in about 10,000 seeds**, after 9,000 others had passed. Each has a test of its own now:
-  a killed undo of a swap returned one list before it had emptied the next (104430); the undo of a swap ignored a run that a restored ledger had lost (103882);
-  and a restore during a killed move brought back entries whose rows already counted as removed (SEED3).
+- **Five mixed charts in about 55,000 seeds**, all around swaps of charts. The first 9,000 seeds had passed. Each has a test of its own now:
+  - A killed undo of a swap returned one list before it had emptied the next (seed 104430). The undo now has the same two passes as the move.
+  - That first pass also applied the steps of an earlier undone run (207224).
+  - The undo of a swap ignored a run that a restored ledger had lost (103882).
+  - A restore during a killed move brought back entries whose rows already counted as removed.
+  - Another source matched one of the two persons that a half-finished swap had bound to one chart (231633).
+- **A dry run omitted the pending removals from a chart that was blocked again.** The fuzzer of the real commands found that (seed 40032).
 
 ## Evidence
 
-EVIDENCE
+The tests that scripted the withholding of resources became the histories in `testdata/bindings`. Each runs with an exact dry run before every command,
+and again with every command killed after each number of writes. Ten rules were broken once each, and a test failed each time.
