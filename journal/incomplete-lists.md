@@ -45,9 +45,19 @@ Such a write can equally drop any imported entry. Keeping the mark would need a 
 Import does not mark the lists that an unfinished run has yet to reach, or the chart of a patient whose identity is in doubt. The first are as current as
 before that run, and the resources that the second lacks may be another person's.
 
+A read of a marked list costs no more than an ordinary one. These are medians of 21 reads, with the reader and ten servers on three cores:
+
+| List | Go | HTTP | Command |
+|---|---|---|---|
+| 2 KB | 1.0 ms | 4.1 ms | 24 ms |
+| 2 KB, marked | 0.9 ms | 2.8 ms | 24 ms |
+| 993 KB | 8.3 ms | 14.5 ms | 35 ms |
+| 993 KB, marked | 8.1 ms | 6.9 ms | 33 ms |
+
 ## Selecting by status
 
 Of the 180 prescriptions in a Synthea sample, 157 are stopped. With 253 allergies, excluding them reduces the lists from 502,189 to 309,169 bytes.
+The first import of 600 copies of that sample took 30.8 to 34.7 s with the exclusion, and 36.1 to 39.7 s without it, in three runs each with the importer and ten servers on ten cores.
 
 | Option | Result |
 |---|---|

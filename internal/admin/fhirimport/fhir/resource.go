@@ -101,7 +101,7 @@ func parseObject(line []byte) (object, Digest, error) {
 		return nil, Digest{}, errors.New("the line is not a JSON object; expected NDJSON with one resource per line")
 	}
 	if len(line) == 1 {
-		return nil, Digest{}, errors.New("the file is indented JSON; expected NDJSON with one resource per line, or --manifest")
+		return nil, Digest{}, errors.New("invalid JSON: the line only opens an object; expected one resource per line, or --manifest")
 	}
 	members, digest, err := canonicalizeResource(line)
 	if err != nil {
