@@ -27,6 +27,9 @@ const activationSeedInterval = 7
 // CountBallotActivations counts the seeds in which the administrator has signed the activating map during the faults.
 const CountBallotActivations = "ballots: activations during faults"
 
+// CountRegisterDeletions counts those of them in which the administrator has also deleted the auxiliary registers.
+const CountRegisterDeletions = "ballots: deletions of the registers during faults"
+
 func (b Ballots) resolveForSeed(seed uint64) Ballots {
 	switch {
 	case b == "":
@@ -39,7 +42,8 @@ func (b Ballots) resolveForSeed(seed uint64) Ballots {
 	return BallotsFromStart
 }
 
-// scheduleActivation activates ballots at a random moment. It skips the command's check of the cluster's health.
+// scheduleActivation activates ballots at a random moment, and in half of the seeds later deletes the
+// auxiliary registers. It skips the commands' check of the cluster's health, and the wait between them.
 func (r *run) scheduleActivation() {
 	r.scheduleFault(r.drawUniformDuration(r.duration*3/4), func() {
 		r.startCommand(func(admin *host) error {
@@ -47,7 +51,25 @@ func (r *run) scheduleActivation() {
 			if isNew {
 				r.counts[CountBallotActivations]++
 			}
+			if isNew && r.drawBool(0.5) {
+				r.scheduleFault(r.drawDuration(time.Millisecond, r.duration/2), r.deleteRegisters)
+			}
 			return err
 		})
 	})
+}
+
+func (r *run) deleteRegisters() {
+	r.startCommand(func(admin *host) error {
+		isNew, err := upgrade.DeleteRegisters(admin, signingKey, time.Time{})
+		if isNew {
+			r.counts[CountRegisterDeletions]++
+		}
+		return err
+	})
+}
+
+// isDeletedRegister reports whether servers may have dropped the versions of r.
+func (s *simulation) isDeletedRegister(r *record) bool {
+	return s.adminStore.Map().HasDeletedRegisters() && s.getOwner(r.id).id != r.id
 }
