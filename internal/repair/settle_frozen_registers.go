@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"slices"
 
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -10,9 +11,18 @@ import (
 
 // This file returns the auxiliary registers to service that remain from before the activation of ballots.
 
+// listRegisterIDs returns the IDs of the record's auxiliary registers, if the cluster may have any.
+func (s *settlement) listRegisterIDs() []wire.RecordID {
+	if s.clusterMap.UsesBallots() && !s.clusterMap.HasFrozenLogs() {
+		return nil
+	}
+	ids := conditional.ListRelatedIDs(s.record)
+	return ids[:]
+}
+
 // findUndecidedRegisters activates the record's registers that a vote decides, and returns the others.
 func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID, err error) {
-	for _, id := range conditional.ListRelatedIDs(s.record) {
+	for _, id := range s.listRegisterIDs() {
 		if !s.hasAbstainer(id) {
 			continue
 		}
@@ -39,4 +49,17 @@ func (s *settlement) fenceFrozenRegisters(ids []wire.RecordID, settled wire.Vers
 		}
 	}
 	return nil
+}
+
+// listLaterSlotHolders returns the servers whose auxiliary registers show that s.record had a version. Only a write
+// above those slots settles it: as an absent record it would start again below them.
+func (s *settlement) listLaterSlotHolders() (holderIDs []string) {
+	for _, id := range s.listRegisterIDs() {
+		c := getCopies(s.pages, id)
+		isAhead := func(version wire.Version) bool {
+			return conditional.GetRecordID(id, version) == s.record && conditional.IsAheadOf(version, wire.Version{})
+		}
+		holderIDs = mergeIDs(holderIDs, s.selectIDs(func(index int) bool { return slices.ContainsFunc(listVersions(c[index], 1), isAhead) }))
+	}
+	return holderIDs
 }

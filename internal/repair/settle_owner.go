@@ -66,9 +66,9 @@ func (s *settlement) checkKey(id wire.RecordID, candidate Candidate) (isNamed, i
 
 // activateUnusedIDs activates the related IDs that are neither the record's nor its registers'. No client uses them.
 func (s *settlement) activateUnusedIDs() error {
-	registers := conditional.ListRelatedIDs(s.record)
+	registers := s.listRegisterIDs()
 	for id := range s.iterateRelatedCopies {
-		if id == s.record || slices.Contains(registers[:], id) || !s.hasAbstainer(id) {
+		if id == s.record || slices.Contains(registers, id) || !s.hasAbstainer(id) {
 			continue
 		}
 		if err := s.storeAndActivate(id, remote.Copy{}); err != nil {
@@ -115,17 +115,4 @@ func (s *settlement) rejectForgeries() error {
 		return err
 	}
 	return s.storeAndActivate(s.record, remote.Copy{})
-}
-
-// listLaterSlotHolders returns the servers whose auxiliary registers show that s.record had a version. Only a write
-// above those slots settles it: as an absent record it would start again below them.
-func (s *settlement) listLaterSlotHolders() (holderIDs []string) {
-	for _, id := range conditional.ListRelatedIDs(s.record) {
-		c := getCopies(s.pages, id)
-		isAhead := func(version wire.Version) bool {
-			return conditional.GetRecordID(id, version) == s.record && conditional.IsAheadOf(version, wire.Version{})
-		}
-		holderIDs = mergeIDs(holderIDs, s.selectIDs(func(index int) bool { return slices.ContainsFunc(listVersions(c[index], 1), isAhead) }))
-	}
-	return holderIDs
 }

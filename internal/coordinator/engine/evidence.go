@@ -108,11 +108,13 @@ func (e *Engine) recordMisses(now time.Duration, members []*server, missed quoru
 // auditClaim tests a server's claim that a version was committed. A correct server learns that only
 // once the version is stable, so no read that starts after the claim returns a lower version.
 // That proves nothing in a generation after the claim's epoch, because a recovery from lost disks may have
-// dropped the version. expiresAt covers a recovery by release 0.3.0, which signs no generation.
+// dropped the version, or after the deletion of the auxiliary registers.
+// expiresAt covers a recovery by release 0.3.0, which signs no generation.
 func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version, epoch uint64, expiresAt time.Duration) {
 	audit := &Operation{Record: record, Deadline: e.options.Clock.Now() + DefaultTimeout}
 	audit.OnDone = func() {
-		if audit.Err == nil && audit.ReadResult.Version.Less(claim) && audit.ReadResult.Generation <= epoch && e.options.Clock.Now() < expiresAt {
+		mayBeDropped := max(audit.ReadResult.Generation, e.options.Store.Map().RegisterDeletionEpoch) > epoch
+		if audit.Err == nil && audit.ReadResult.Version.Less(claim) && !mayBeDropped && e.options.Clock.Now() < expiresAt {
 			e.recordForgery(s, record, wire.ForgeryFalseCommit)
 		}
 	}

@@ -228,7 +228,7 @@ func (s *simulation) checkContent(e *execution, result register.ReadResult, hasV
 }
 
 func (s *simulation) checkGap(r *record, gap excludedRange, stable wire.Version) {
-	if gap.contains(stable) {
+	if gap.contains(stable) && r.losses[stable] == nil {
 		s.reportViolation(ViolationTwoWinners, "%s of %v is stable, but the ballot %v has the base %s",
 			formatVersion(stable), r, gap.ballot, formatVersion(gap.base))
 	}
@@ -262,6 +262,9 @@ func (s *simulation) checkStableVersion(r *record, version wire.Version, epoch u
 
 // checkDescent requires that the higher of two stable versions continues the lower one's ETags and request table.
 func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
+	if r.losses[lower] != nil { // settle can reject a lost version's last, forged copy without a new generation.
+		return
+	}
 	table := r.decodeTable(higher)
 	isLost := func(entry requesttable.Entry) bool {
 		return !slices.Contains(table.Entries, entry) && table.Horizon.Less(entry.ETag.Position())

@@ -81,6 +81,11 @@ func checkLostVersionIsNotWrittenBack(t *testing.T, loseData func(*script)) {
 // pauseBeforeAudit pauses a client whose read has ended below a version that one correct server reported as committed.
 func (s *script) pauseBeforeAudit(stopsClock bool) {
 	s.t.Helper()
+	s.pauseBeforeAuditOfWrite(stopsClock, s.write)
+}
+
+func (s *script) pauseBeforeAuditOfWrite(stopsClock bool, write func() wire.Version) {
+	s.t.Helper()
 	reader := s.addClient()
 	firstDelay := s.interruptLink(holdMessage, link{from: reader, to: s.servers[:1]})
 	s.interruptLink(dropMessage, link{from: reader, to: s.servers[1:4]})
@@ -88,7 +93,7 @@ func (s *script) pauseBeforeAudit(stopsClock bool) {
 	lastDelay := s.addRule(holdMessage, func(m message) bool { return m.host == reader && m.reply != nil && m.server == s.departing })
 	read := s.startRead(reader)
 	s.runFor(10 * time.Millisecond)
-	s.write()
+	write()
 	s.removeRule(firstDelay)
 	s.runFor(10 * time.Millisecond)
 	read.onDone = func() { reader.pause(observationTime, stopsClock) }
