@@ -37,12 +37,13 @@ func (w *write) writeInBallots() (wire.Version, error) {
 
 func (w *write) newProposerRequest() proposer.Request {
 	request := proposer.Request{
-		Record:        w.id,
-		ID:            w.computeStoredRequestID(),
-		Expected:      w.Condition.OnlyVersion,
-		Change:        w.evaluateRequest,
-		Guard:         w.checkGuard,
-		RaisesHorizon: w.FollowsLostWrites,
+		Record:           w.id,
+		ID:               w.computeStoredRequestID(),
+		Expected:         w.Condition.OnlyVersion,
+		Change:           w.evaluateRequest,
+		Guard:            w.checkGuard,
+		RaisesHorizon:    w.FollowsLostWrites,
+		RestoredRequests: w.RestoredRequests,
 	}
 	if request.Expected == NeverWritten {
 		request.Expected = wire.Version{}

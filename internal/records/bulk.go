@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -21,12 +22,18 @@ func (s *Store) Replace(ctx context.Context, base wire.Version, plaintext envelo
 	return s.replaceVersion(ctx, base, newReplacement(base, plaintext))
 }
 
-// ReplaceAfterLostWrites is Replace with WriteRequest.FollowsLostWrites.
-func (s *Store) ReplaceAfterLostWrites(
-	ctx context.Context, base wire.Version, plaintext envelope.Plaintext,
-) (wire.Version, error) {
-	request := newReplacement(base, plaintext)
-	request.FollowsLostWrites = true
+// RestoredValue is a value from a backup. WriteRequest explains the other fields.
+type RestoredValue struct {
+	envelope.Plaintext
+	Requests          []requesttable.Request
+	FollowsLostWrites bool
+}
+
+// RestoreValue is Replace for a value that may contain the effects of requests which callers still repeat.
+func (s *Store) RestoreValue(ctx context.Context, base wire.Version, restored RestoredValue) (wire.Version, error) {
+	request := newReplacement(base, restored.Plaintext)
+	request.FollowsLostWrites = restored.FollowsLostWrites
+	request.RestoredRequests = restored.Requests
 	return s.replaceVersion(ctx, base, request)
 }
 

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -33,6 +34,8 @@ type WriteRequest struct {
 	// FollowsLostWrites marks a restore's write after a recovery. The value may include the effect of
 	// requests whose IDs the recovery has lost.
 	FollowsLostWrites bool
+	// RestoredRequests is the Record.Requests of a restored value.
+	RestoredRequests []requesttable.Request
 
 	// readBase, unless nil, is the version that the caller has just read, which saves the auxiliary protocol a read.
 	readBase *wire.Version

@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -75,7 +76,7 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		}
 		write := bulk.RestoredWrite{Record: record.Plaintext, IsReplaced: result.IsReplaced, IsOutdated: result.isOutdated}
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
-			err = r.replaceVersion(ctx, current.Version, restored.AttachToSuccessor(record.Plaintext, current.Version))
+			err = r.replaceVersion(ctx, current.Version, restored.AttachToSuccessor(record.Plaintext, current.Version), record.Requests...)
 		}
 	case !mayBePending || result.IsReplaced:
 	case r.Store == nil || !r.Store.Map().UsesBallots():
@@ -130,7 +131,9 @@ func (r *recordRestorer) newCopy(current records.Record, value []byte) envelope.
 }
 
 // replaceVersion continues a write until the deadline of ctx even if ctx is canceled, so that a signal leaves no proposal.
-func (r *recordRestorer) replaceVersion(ctx context.Context, base wire.Version, next envelope.Plaintext) error {
+func (r *recordRestorer) replaceVersion(
+	ctx context.Context, base wire.Version, next envelope.Plaintext, requests ...requesttable.Request,
+) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -139,11 +142,8 @@ func (r *recordRestorer) replaceVersion(ctx context.Context, base wire.Version, 
 		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), deadline)
 		defer cancel()
 	}
-	replace := r.Records.Replace
-	if r.followsRecovery() {
-		replace = r.Records.ReplaceAfterLostWrites
-	}
-	_, err := replace(ctx, base, next)
+	restored := records.RestoredValue{Plaintext: next, Requests: requests, FollowsLostWrites: r.followsRecovery()}
+	_, err := r.Records.RestoreValue(ctx, base, restored)
 	return err
 }
 

@@ -18,7 +18,7 @@ type RecordStore interface {
 	Read(ctx context.Context, key string) (records.Record, error)
 	ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error)
 	Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
-	ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
+	RestoreValue(ctx context.Context, base wire.Version, restored records.RestoredValue) (wire.Version, error)
 	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
 	FenceRecord(ctx context.Context, key string) (wire.Version, error)

@@ -3,6 +3,7 @@ package bulk
 import (
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -17,11 +18,13 @@ type Record struct {
 	IsOmitted bool
 	// IsKeyless marks a tombstone that settle wrote without knowing the key. Key is then its ID.
 	IsKeyless bool
+	// Requests are those whose effects the value may contain. Backups have them from format version 4.
+	Requests []requesttable.Request
 }
 
 // NewRecord returns record as a backup stores it.
 func NewRecord(record records.Record) Record {
-	return Record{Plaintext: GetPlaintext(record), Slot: GetSlot(record.Version)}
+	return Record{Plaintext: GetPlaintext(record), Slot: GetSlot(record.Version), Requests: record.Requests}
 }
 
 // GetSlot returns version in the form of Record.Slot.

@@ -63,9 +63,9 @@ func (s StorePool) Replace(ctx context.Context, base wire.Version, plaintext env
 	return s.selectStore(ctx).Replace(ctx, base, plaintext)
 }
 
-// ReplaceAfterLostWrites implements RecordStore.
-func (s StorePool) ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	return s.selectStore(ctx).ReplaceAfterLostWrites(ctx, base, plaintext)
+// RestoreValue implements RecordStore.
+func (s StorePool) RestoreValue(ctx context.Context, base wire.Version, restored records.RestoredValue) (wire.Version, error) {
+	return s.selectStore(ctx).RestoreValue(ctx, base, restored)
 }
 
 // Update implements RecordStore.

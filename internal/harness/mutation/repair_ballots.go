@@ -59,6 +59,15 @@ var repairBallotMutations = []Mutation{
 		Old: "buildSettledTable(candidates,", New: "buildSettledTable(nil,",
 	},
 	{
+		Name: "audit-ignores-deleted-registers", File: "coordinator/engine/evidence.go", Test: "TestDeletionOfARegisterProvesNoFalseCommit",
+		Old: "e.options.Store.Map().RegisterDeletionEpoch", New: "0",
+	},
+	{
+		Name: "restore-forgets-requests", File: "records/bulk.go",
+		Test: "TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites", TestPackage: "./internal/repair/daemon",
+		Old: "= restored.Requests", New: "= nil",
+	},
+	{
 		Name: "restore-outranks-returned-disks", File: "repair/survey_sources.go", Test: "TestRepairScriptsPassWithBallots",
 		Old: "cluster.GetTermEpoch(version.RecordBallot.Term) > g.earlier.ResumedEpoch", New: "cluster.GetTermEpoch(0) > 0",
 	},

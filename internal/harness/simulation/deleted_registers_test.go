@@ -50,5 +50,6 @@ func TestDeletionOfARegisterProvesNoFalseCommit(t *testing.T) {
 	s.record = s.record.getRegister(id)
 	s.pauseBeforeAuditOfWrite(true, func() wire.Version { return s.storeVersion(s.record, fence) })
 	s.deleteRegisters()
+	s.removeAllRules()
 	s.runFor(2 * observationTime) // The checker reports any accusation when the reader stops.
 }

@@ -100,6 +100,9 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 // addEntries records p in table, and evicts the expired entries.
 func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 	now := c.env.Now()
+	if p.effect.Stored != nil {
+		table.AddUnknownRequests(c.request.RestoredRequests, p.etag)
+	}
 	for _, member := range p.members {
 		table.Entries = append(table.Entries, requesttable.NewEntry(member.ID, now, member.outcome, p.etag))
 	}

@@ -39,6 +39,8 @@ type Request struct {
 	// RaisesHorizon makes the outcome of every earlier request unknown unless the request table has its entry.
 	// A restore sets it after a recovery that may have lost entries.
 	RaisesHorizon bool
+	// RestoredRequests are those whose effects the new value may contain. None of them is evaluated again.
+	RestoredRequests []requesttable.Request
 }
 
 // Change evaluates a request on current, whose Version is an ETag and whose Value it may overwrite.

@@ -39,9 +39,6 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	}
 	if entry, isFound := table.FindEntry(c.id); isFound {
 		c.isDelegated = c.isDelegated || c.request.ID != 0
-		if entry.Outcome == requesttable.Unknown {
-			return nil, ErrEntryEvicted
-		}
 		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}, nil
 	}
 	if c.anchor != nil && c.anchor.Less(table.Horizon) {
@@ -77,6 +74,8 @@ func isSameETag(a, b wire.Version) bool {
 func (c *call) finishResult(result *Result, stable register.ReadResult) (*Result, error) {
 	own := c.open
 	switch {
+	case result.Outcome == requesttable.Unknown:
+		return nil, ErrEntryEvicted
 	case c.request.isPlain():
 		if own != nil && stable.Version.ETag().Less(own.etag) {
 			own = nil // ETags never fall, so that proposal has not taken effect.

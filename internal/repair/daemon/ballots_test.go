@@ -22,7 +22,7 @@ func TestRecoveryWithBallots(t *testing.T) {
 	t.Run("recover and settle", TestRecoverListsAndRestoresTheSurvivingRecords)
 }
 
-// The backup has the request's effect, and the restored record has a lower version than the request expected.
+// The backup has the effects of both requests, and the restored record has a lower version than the first one expected.
 func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T) {
 	const key = "medications"
 	t.Parallel()
@@ -40,11 +40,17 @@ func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T
 		}
 	}
 	runEdits("before-", 5)
-	repeated, backupPath := request, filepath.Join(t.TempDir(), "backup")
+	unconditional := maskstore.WriteRequest{Key: key, Change: maskstore.SetValue([]byte("exported")), RequestID: "unconditional"}
+	_, err := client.Write(t.Context(), unconditional)
+	f.requireSuccess(err)
+	repetitions := []maskstore.WriteRequest{request, unconditional}
+	backupPath := filepath.Join(t.TempDir(), "backup")
 	requireUnknownOutcome := func() {
 		t.Helper()
-		if _, err := client.Write(t.Context(), repeated); !errors.Is(err, maskstore.ErrOutcomeUnknown) {
-			t.Fatalf("the repeated request returned %v, expected %v", err, maskstore.ErrOutcomeUnknown)
+		for _, repeated := range repetitions {
+			if _, err := client.Write(t.Context(), repeated); !errors.Is(err, maskstore.ErrOutcomeUnknown) {
+				t.Fatalf("the repeated request %q returned %v, expected %v", repeated.RequestID, err, maskstore.ErrOutcomeUnknown)
+			}
 		}
 	}
 	f.runAdminCommand("export", backupPath)
@@ -55,7 +61,7 @@ func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T
 	}
 	f.waitUntil(func() error { return f.newAdminCommand("recover", "--allow-missing-records").Run() })
 	f.runAdminCommand("restore", backupPath)
-	f.requireValue(client, key, "before-4")
+	f.requireValue(client, key, "exported")
 	requireUnknownOutcome()
 
 	restored, err := client.Get(t.Context(), key)

@@ -126,8 +126,8 @@ func TestUnreadableHeaderNamesTheCause(t *testing.T) {
 	if _, _, err := decodeBackup(content, newKeyring(t)); !errors.Is(err, ErrWrongSecrets) {
 		t.Errorf("with other secrets, error = %v, expected ErrWrongSecrets", err)
 	}
-	laterFormat := bytes.Replace(content, []byte(stanzaType+" 3"), []byte(stanzaType+" 4"), 1)
+	laterFormat := bytes.Replace(content, []byte(stanzaType+" 4"), []byte(stanzaType+" 5"), 1)
 	if _, _, err := decodeBackup(laterFormat, keyring); err == nil || !strings.Contains(err.Error(), "format version") {
-		t.Errorf("with format version 4, error = %v, expected it to name the format version", err)
+		t.Errorf("with format version 5, error = %v, expected it to name the format version", err)
 	}
 }

@@ -8,10 +8,11 @@
 // with the file key, sealed in a record envelope, as the body. The plaintext is a zstd stream:
 //
 //	start time int64 | cluster ID length uint16 | cluster ID | epoch uint64
-//	entryHeader | entryExtension | key | writer | provenance | value   once per entry, in any order
-//	entryHeader                                                        with kindEnd and the entry count in Counter
+//	entryHeader | entryExtension | key | writer | provenance | value | requests   once per entry, in any order
+//	entryHeader                                                                   with kindEnd and the entry count in Counter
 //
-// Integers are big-endian. Version 2 has no epoch and no kind after kindOmitted, and of entryExtension only
+// The requests are a uint16 count and that many storedRequest. Integers are big-endian.
+// Version 3 has no requests. Version 2 also has no epoch and no kind after kindOmitted, and of entryExtension only
 // ProvenanceBytes. Version 1 lacks that too, and kindOmitted.
 package archive
 
@@ -31,7 +32,7 @@ import (
 const (
 	stanzaType = "maskstore-backup"
 	// FormatVersion is the version that Writer writes.
-	FormatVersion = 3
+	FormatVersion = 4
 	// fileKeyName is the record key under which the file key is sealed. It is not valid
 	// UTF-8, so no stored record can serve as a stanza with a known file key.
 	fileKeyName = "\xffbackup file key"
@@ -72,6 +73,11 @@ type entryHeader struct {
 type entryExtension struct {
 	ProvenanceBytes  uint16
 	Origin, Sequence uint64
+}
+
+type storedRequest struct {
+	ID          uint64
+	UnixSeconds uint32
 }
 
 // keyringRecipient is an age.Recipient and age.Identity that protects the file key with a cluster's secrets.

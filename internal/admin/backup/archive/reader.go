@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -110,6 +111,10 @@ func (r *Reader) readEntry(header entryHeader) (bulk.Record, error) {
 	if _, err := io.ReadFull(r.plaintext, fields); err != nil {
 		return bulk.Record{}, r.newDamageError(err)
 	}
+	requests, err := r.readRequests()
+	if err != nil {
+		return bulk.Record{}, r.newDamageError(err)
+	}
 	r.recordCount++
 	return bulk.Record{
 		Plaintext: envelope.Plaintext{
@@ -122,7 +127,26 @@ func (r *Reader) readEntry(header entryHeader) (bulk.Record, error) {
 		Slot:      wire.Version{Counter: header.Counter, UnixNano: header.UnixNano, Origin: extension.Origin, Sequence: extension.Sequence},
 		IsOmitted: header.Kind == kindOmitted,
 		IsKeyless: header.Kind == kindKeylessTombstone,
+		Requests:  requests,
 	}, nil
+}
+
+func (r *Reader) readRequests() (requests []requesttable.Request, err error) {
+	var count uint16
+	if r.FormatVersion >= 4 {
+		err = binary.Read(r.plaintext, binary.BigEndian, &count)
+	}
+	if err != nil || count == 0 {
+		return nil, err
+	}
+	stored := make([]storedRequest, count)
+	if err := binary.Read(r.plaintext, binary.BigEndian, stored); err != nil {
+		return nil, err
+	}
+	for _, request := range stored {
+		requests = append(requests, requesttable.Request{ID: request.ID, UnixSeconds: request.UnixSeconds})
+	}
+	return requests, nil
 }
 
 // checkEnd reads to the end of the input, which authenticates the last chunk.

@@ -55,7 +55,12 @@ func (w *Writer) writeEntry(kind entryKind, record bulk.Record) error {
 	if err := w.writeFields(header); err != nil {
 		return err
 	}
-	return w.writeFields(extension, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value)
+	requests := binary.BigEndian.AppendUint16(nil, uint16(len(record.Requests)))
+	for _, request := range record.Requests {
+		requests = binary.BigEndian.AppendUint64(requests, request.ID)
+		requests = binary.BigEndian.AppendUint32(requests, request.UnixSeconds)
+	}
+	return w.writeFields(extension, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value, requests)
 }
 
 // Finish ends the backup. Without it, readers reject the output as truncated.

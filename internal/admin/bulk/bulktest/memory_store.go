@@ -118,7 +118,7 @@ func (s *MemoryStore) ReadOpenProposal(context.Context, string, wire.Version) (r
 	return records.Record{}, nil
 }
 
-// ReplaceAfterLostWrites equals Replace, because a MemoryStore has no request IDs.
-func (s *MemoryStore) ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	return s.Replace(ctx, base, plaintext)
+// RestoreValue equals Replace, because a MemoryStore has no request IDs.
+func (s *MemoryStore) RestoreValue(ctx context.Context, base wire.Version, restored records.RestoredValue) (wire.Version, error) {
+	return s.Replace(ctx, base, restored.Plaintext)
 }

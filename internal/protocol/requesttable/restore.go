@@ -1,0 +1,37 @@
+package requesttable
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Request is the part of an Entry that outlasts a backup. The entry's ETag names no version of a restored record.
+type Request struct {
+	ID          uint64
+	UnixSeconds uint32
+}
+
+// ListRequests returns the request of each entry, in order.
+func (t *Table) ListRequests() (requests []Request) {
+	for _, entry := range t.Entries {
+		requests = append(requests, Request{ID: entry.ID, UnixSeconds: entry.UnixSeconds})
+	}
+	return requests
+}
+
+// AddUnknownRequests gives each of requests that has no entry the outcome Unknown, at the restored version etag.
+// It inserts them by their times, so that older requests do not displace newer ones.
+func (t *Table) AddUnknownRequests(requests []Request, etag wire.Version) {
+	for _, request := range requests {
+		if _, isFound := t.FindEntry(request.ID); isFound {
+			continue
+		}
+		index := len(t.Entries)
+		for index > 0 && int32(t.Entries[index-1].UnixSeconds-request.UnixSeconds) > 0 {
+			index--
+		}
+		entry := Entry{ID: request.ID, UnixSeconds: request.UnixSeconds, Outcome: Unknown, ETag: TruncateETag(etag)}
+		t.Entries = slices.Insert(t.Entries, index, entry)
+	}
+}

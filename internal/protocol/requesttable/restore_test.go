@@ -1,0 +1,18 @@
+package requesttable
+
+import (
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestUnknownRequestsAreMergedByTime(t *testing.T) {
+	table := Table{Entries: []Entry{{ID: 2, UnixSeconds: 20}, {ID: 4, UnixSeconds: 40, Outcome: Conflict}}}
+	etag := wire.Version{Counter: 1, Sequence: 3}
+	table.AddUnknownRequests([]Request{{1, 10}, {2, 20}, {3, 30}, {5, 50}}, etag)
+	expected := []Entry{{1, 10, Unknown, etag}, {ID: 2, UnixSeconds: 20}, {3, 30, Unknown, etag}, {ID: 4, UnixSeconds: 40, Outcome: Conflict}, {5, 50, Unknown, etag}}
+	if decoded, err := Decode(table.Encode()); err != nil || !slices.Equal(decoded.Entries, expected) {
+		t.Errorf("the entries are %v with the error %v, expected %v", decoded.Entries, err, expected)
+	}
+}
