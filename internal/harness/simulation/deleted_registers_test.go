@@ -44,7 +44,9 @@ func TestSettleOfAnUndecidedFrozenRegisterKeepsTheValue(t *testing.T) {
 }
 
 func TestDeletionOfARegisterProvesNoFalseCommit(t *testing.T) {
-	s := newWriteScript(t, BallotsDuringFaults)
+	layout := topology{faults: 2, groupSize: 9, serverCount: 9, partitionCount: 1}
+	s := newScriptWithOptions(t, layout, Options{Ballots: BallotsDuringFaults})
+	s.departing = s.servers[8]
 	id := s.getRelatedID(3)
 	fence := conditional.NewFence(s.record.id, id, 1)
 	s.record = s.record.getRegister(id)
