@@ -2,7 +2,6 @@ package repair
 
 import (
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 )
 
@@ -42,31 +41,17 @@ func (s *survey) setFloorsOfNewTerm(partitions []uint32, earlier *survey) {
 // setLowestFloors sets the floors of partitions to the map's lowest term, on each member that still has its boot ID
 // from earlier, a survey from before that term existed. Agents supply the floors of the other members, and of those that fail.
 func (s *survey) setLowestFloors(partitions []uint32, earlier *survey) {
-	servers := s.clusterMap.Servers
-	floors := make([][]wire.PartitionTerm, len(servers))
-	hasMap := make([]bool, len(servers))
-	for index, server := range servers {
+	hasMap, bootIDs := make([]bool, len(s.clusterMap.Servers)), map[string]uint64{}
+	for index, server := range s.clusterMap.Servers {
 		hasMap[index] = s.hasConfirmedMap(server.ID)
+		if hasMap[index] && earlier.hasConfirmedMap(server.ID) {
+			bootIDs[server.ID] = earlier.bootIDs[server.ID]
+		}
 	}
+	isSelected := make([]bool, s.clusterMap.PartitionCount)
 	for _, partition := range partitions {
-		if s.clusterMap.CountMembers(partition, hasMap) < s.clusterMap.Thresholds().WriteQuorum {
-			continue // An agent with the previous map could still set a floor below the promises of the new term.
-		}
-		for _, index := range s.clusterMap.GetGroup(partition) {
-			floors[index] = append(floors[index], wire.PartitionTerm{Partition: partition, Term: s.clusterMap.Recovery.MinTerm()})
-		}
+		// With fewer members, an agent with the previous map could still set a floor below the promises of the new term.
+		isSelected[partition] = s.clusterMap.CountMembers(partition, hasMap) >= s.clusterMap.Thresholds().WriteQuorum
 	}
-	s.RunFanOut(remote.FanOut{
-		Servers: servers,
-		GetRequest: func(index int) *wire.Request {
-			bootID, hasBootID := earlier.bootIDs[servers[index].ID]
-			if len(floors[index]) == 0 || !hasMap[index] || !hasBootID {
-				return nil
-			}
-			request := remote.NewSetFloorRequest(bootID, floors[index])
-			request.Map = s.clusterMap.ID()
-			return request
-		},
-		HandleReply: func(int, *wire.Reply) {},
-	})
+	s.SetFloors(s.clusterMap, bootIDs, s.clusterMap.Recovery.MinTerm(), func(partition uint32) bool { return isSelected[partition] })
 }

@@ -234,3 +234,14 @@ func TestActivationNeedsNoAgentForTheFirstWrite(t *testing.T) {
 	s.activateBallots()
 	s.runUpdate()
 }
+
+func TestFloorsOfAllPartitionsArriveOverASlowLink(t *testing.T) {
+	layout := topology{faults: 1, groupSize: 6, serverCount: 6, partitionCount: 16384}
+	s := newScriptWithOptions(t, layout, Options{Ballots: BallotsDuringFaults, ChecksOnlyResults: true})
+	s.addBottleneck(1, func(message) bool { return true })
+	lacksFloors := func(server *server) bool { return server.replica.CountFloorlessPartitions() > 0 }
+	s.activateBallots()
+	s.require(!slices.ContainsFunc(s.servers[:6], lacksFloors), "a server lacks floors after the activation")
+	s.servers[0].restart()
+	s.require(s.runUntil(2*progressTimeout, func() bool { return !lacksFloors(s.servers[0]) }), "timeout until the agent has set all floors")
+}

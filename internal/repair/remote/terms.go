@@ -6,6 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // NewReportTermsRequest returns a ReportTerms without a map ID. Without partitions it asks only for the server's counts.
@@ -53,23 +54,58 @@ func (c *Caller) FindPartitionsWithoutFloors(clusterMap *cluster.Map) (lacksFloo
 		return lacksFloors
 	}
 	floorCounts := make([]int, clusterMap.PartitionCount)
-	requests := make([]*wire.Request, len(clusterMap.Servers))
-	c.RunFanOut(FanOut{
-		Servers: clusterMap.Servers,
-		GetRequest: func(index int) *wire.Request {
-			requests[index] = NewReportTermsRequest(clusterMap.GetPartitionsOf(clusterMap.Servers[index].ID))
-			requests[index].Map = clusterMap.ID()
-			return requests[index]
-		},
-		HandleReply: func(index int, reply *wire.Reply) {
-			for position, partition := range requests[index].ReportTerms.Partitions {
-				if reply != nil && reply.Terms.Reports[position].State == wire.TermFloored {
-					floorCounts[partition]++
-					lacksFloors[partition] = floorCounts[partition] < clusterMap.Thresholds().WriteQuorum
-				}
+	isOpen := func(partition uint32) bool { return lacksFloors[partition] }
+	c.visitPartitionBatches(clusterMap, clusterMap.Servers, isOpen, func(server cluster.Server, partitions []uint32) error {
+		request := NewReportTermsRequest(partitions)
+		request.Map = clusterMap.ID()
+		reply, err := c.Call(server, request)
+		for index, partition := range partitions {
+			if err == nil && reply.Terms.Reports[index].State == wire.TermFloored {
+				floorCounts[partition]++
+				lacksFloors[partition] = floorCounts[partition] < clusterMap.Thresholds().WriteQuorum
 			}
-		},
-		IsComplete: func() bool { return !slices.Contains(lacksFloors, true) },
+		}
+		return err
 	})
 	return lacksFloors
+}
+
+// SetFloors sends each server in bootIDs the floor term for those of its partitions that isSelected accepts.
+// It ignores failures.
+func (c *Caller) SetFloors(clusterMap *cluster.Map, bootIDs map[string]uint64, term uint64, isSelected func(uint32) bool) {
+	servers := slices.DeleteFunc(slices.Clone(clusterMap.Servers), func(server cluster.Server) bool {
+		_, hasBootID := bootIDs[server.ID]
+		return !hasBootID
+	})
+	c.visitPartitionBatches(clusterMap, servers, isSelected, func(server cluster.Server, partitions []uint32) error {
+		floors := make([]wire.PartitionTerm, len(partitions))
+		for index, partition := range partitions {
+			floors[index] = wire.PartitionTerm{Partition: partition, Term: term}
+		}
+		request := NewSetFloorRequest(bootIDs[server.ID], floors)
+		request.Map = clusterMap.ID()
+		_, err := c.Call(server, request)
+		return err
+	})
+}
+
+// termBatchSize partitions of each member of a group fit through a link of 256 kbit/s within CallTimeout.
+const termBatchSize = 512
+
+// visitPartitionBatches calls visit with consecutive batches of each server's selected partitions, until that fails.
+// The servers proceed concurrently.
+func (c *Caller) visitPartitionBatches(
+	clusterMap *cluster.Map, servers []cluster.Server, isSelected func(uint32) bool, visit func(cluster.Server, []uint32) error,
+) {
+	isSkipped := func(partition uint32) bool { return !isSelected(partition) }
+	// RunEach fails only when the environment stops.
+	_ = task.RunEach(task.NewSemaphore(c.env, len(servers)), servers, func(server cluster.Server) error {
+		for batch := range slices.Chunk(slices.Clone(clusterMap.GetPartitionsOf(server.ID)), termBatchSize) {
+			batch = slices.DeleteFunc(batch, isSkipped)
+			if len(batch) > 0 && visit(server, batch) != nil {
+				break
+			}
+		}
+		return nil
+	})
 }
