@@ -40,3 +40,4 @@ A floor needs no vote if its term cannot have existed when the server's boot ID 
 
 - A new member's Advance replies looked harmless. With n=5, they let the old and the new group advance separately, so the member counts only after the fence.
 - `cluster apply` waited only for catch-ups. Successive steps could then replace every member that knew the terms.
+- Batches that grew only below 0.4 s starved on a link of 1 Mbit/s, where summaries keep a queue of 1 s, and each poll requested all reports again. A server with 16,384 partitions still lacked floors after 120 simulated seconds. Batches now aim at 1.5 s, and polls wait for other work, which takes 45 s.

@@ -9,13 +9,17 @@ import (
 )
 
 const (
-	// The number of partitions in one request adapts, so that a slow link carries it within remote.CallTimeout.
+	// The number of partitions in one request adapts, so that a slow link carries it within batchDuration.
 	initialBatchSize = 2048
 	minBatchSize     = 128
-	batchSizeFactor  = 4
+	maxBatchGrowth   = 4
+	// batchDuration exceeds that of the summaries, whose queue would otherwise keep these batches at their minimum.
+	batchDuration = remote.CallTimeout / 2
 
 	// changeInterval is the least time between two polls of a server after it has reported a change or has failed.
 	changeInterval = time.Second
+	// maxPollDelay bounds how long other work postpones a poll.
+	maxPollDelay = time.Minute
 	// crowdedPromiseCount promises make a server get higher floors, which free their memory.
 	crowdedPromiseCount = wire.MaxPromiseCount / 2
 )
@@ -40,6 +44,7 @@ type server struct {
 	isCrowded   bool // the last poll showed at least crowdedPromiseCount promises
 
 	isPollDue   bool
+	polledAt    time.Duration
 	nextPollAt  time.Duration
 	mayHaveWork bool // false spares the search through members
 	stepIndex   int  // in steps, of the one to try first
@@ -48,7 +53,7 @@ type server struct {
 
 // startRequest sends s the request that it needs most, if any.
 func (k *Keeper) startRequest(s *server) {
-	request, members := s.selectRequest()
+	request, members := s.selectRequest(k.env.Now())
 	if request == nil {
 		return
 	}
@@ -90,14 +95,23 @@ var steps = [...]step{
 }
 
 // selectRequest returns a request without a map ID, and the members whose partitions it names. A poll names none.
-// The steps take turns, so that one which fails or which a liar keeps causing does not displace the others.
-func (s *server) selectRequest() (*wire.Request, []*member) {
+// It waits for the other work, whose changes would otherwise make it request every report again.
+func (s *server) selectRequest(now time.Duration) (*wire.Request, []*member) {
+	isPollOverdue := s.isPollDue && now >= s.polledAt+maxPollDelay
+	if s.state == idle && s.mayHaveWork && !isPollOverdue {
+		if request, members := s.selectStep(); request != nil {
+			return request, members
+		}
+		s.mayHaveWork = false
+	}
 	if s.state != busy && s.isPollDue {
 		return remote.NewReportTermsRequest(nil), nil
 	}
-	if s.state != idle || !s.mayHaveWork {
-		return nil, nil
-	}
+	return nil, nil
+}
+
+// selectStep lets the steps take turns, so that one which fails or which a liar keeps causing does not displace the others.
+func (s *server) selectStep() (*wire.Request, []*member) {
 	for range steps {
 		next := steps[s.stepIndex]
 		s.stepIndex = (s.stepIndex + 1) % len(steps)
@@ -105,7 +119,6 @@ func (s *server) selectRequest() (*wire.Request, []*member) {
 			return next.newRequest(s, members), members
 		}
 	}
-	s.mayHaveWork = false
 	return nil, nil
 }
 
@@ -144,16 +157,15 @@ func listTerms(members []*member, getTerm func(*member) uint64) []wire.Partition
 }
 
 func (s *server) adaptBatchSize(partitionCount int, duration time.Duration) {
-	switch {
-	case partitionCount > 0 && duration > remote.CallTimeout/2:
-		s.batchSize = max(minBatchSize, partitionCount/batchSizeFactor)
-	case partitionCount == s.batchSize && duration < remote.CallTimeout/2/batchSizeFactor:
-		s.batchSize *= batchSizeFactor
+	if partitionCount == s.batchSize || (partitionCount > 0 && duration > batchDuration) {
+		fittingCount := time.Duration(partitionCount) * batchDuration / max(duration, batchDuration/maxBatchGrowth)
+		s.batchSize = max(minBatchSize, int(fittingCount))
 	}
 }
 
 func (k *Keeper) handlePoll(s *server, reply *wire.TermsReply) {
-	s.isPollDue = false // Otherwise polls would displace all other requests on a link that is slower than their interval.
+	s.isPollDue = false
+	s.polledAt = k.env.Now()
 	hasRestarted := reply.BootID != s.bootID
 	s.isCrowded = reply.PromiseCount >= crowdedPromiseCount
 	if !hasRestarted && reply.ChangeCount == s.changeCount && !s.isCrowded {
