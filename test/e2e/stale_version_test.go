@@ -20,6 +20,8 @@ type editedCluster struct {
 	t      *testing.T
 	cli    commandLine
 	client *maskstore.Client
+	// hasLostWrites means that a request may be the copy of a write that took effect and was lost with its request ID.
+	hasLostWrites bool
 }
 
 func startEditedCluster(t *testing.T, faults int) editedCluster {
@@ -29,7 +31,7 @@ func startEditedCluster(t *testing.T, faults int) editedCluster {
 	client, err := maskstore.Open(t.Context(), config)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
-	return editedCluster{cluster, t, commandLine{t, cluster.AdminConfigPath()}, client}
+	return editedCluster{Cluster: cluster, t: t, cli: commandLine{t, cluster.AdminConfigPath()}, client: client}
 }
 
 func (c editedCluster) replaceValue(key, value string) maskstore.Version {
@@ -61,7 +63,11 @@ func (c editedCluster) requireNoMatch(key string, stale maskstore.Version, expec
 		eTag := `"` + text + `"`
 		requireGatewayStatus(t, c.Cluster, http.StatusOK, http.MethodGet, key, "", "If-None-Match", eTag)
 		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
-			requireGatewayStatus(t, c.Cluster, http.StatusPreconditionFailed, method, key, "lost", "If-Match", eTag)
+			response := callGateway(t, c.Cluster, method, key, "lost", "If-Match", eTag)
+			isUnknown := c.hasLostWrites && method != http.MethodGet && response.status == http.StatusGatewayTimeout
+			if response.status != http.StatusPreconditionFailed && !isUnknown {
+				t.Errorf("%s %s with the ETag %s returned %+v, expected status 412", method, key, eTag, response)
+			}
 		}
 	}
 	c.cli.requireValue(key, expectedValue)
@@ -140,6 +146,7 @@ func TestStaleVersionMatchesNothingAfterRecover(t *testing.T) {
 	})
 	requireNoError(t, err)
 
+	c.hasLostWrites = true
 	for _, key := range keys {
 		c.replaceValue(key, "penicillin")
 		c.requireNoMatch(key, staleVersions[key], "penicillin")
