@@ -144,6 +144,22 @@ With `GOGC=400` for both releases, the ratio for that GET fell from 1.04–1.22 
 **Readiness** asked for write quorums in 8 of 15 partitions. With a quarter of the sites cut off, only 52% of the partitions have one, so `/readyz` failed in 9 of 20 random cuts, on all gateways alike.
 It now asks for read quorums, and failed in none of the 20. The cost is that a gateway that alone has lost half of the sites stays ready, and fails most writes.
 
+### Results under faults
+
+These are single runs of real processes on ten cores, with 2 KB values and one write in eleven operations unless the row says otherwise.
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| Failed reads with 15 of 60 sites cut off, at 5,500 operations a second. The Go client has 1.2%. | 72% | 1.2% with plain PUTs; with request IDs, 1.1% under ballots and 1.3% without |
+| Peak resident memory at that rate while each fsync takes 15 s | 757 to 1,010 MiB | 222 MiB, and 343 MiB with `GOGC=400` |
+| `BenchmarkGatewayAtAllLimits` with 3,000 stalled uploads of 32 KiB, under `ulimit -d` of 512 MiB | Crashed in 2 of 2 runs on two cores | No crash in 4 runs; at most 412 MiB mapped and 277 resident |
+| The same with 3,600 of 6 KiB | 501 MiB mapped on two cores; another run failed | No crash in 4 runs; at most 417 MiB mapped and 280 resident |
+
+In the first two of those four runs with 3,000 uploads, about 32,000 requests failed. Each new upload held slightly more than the stalled ones, and so was the connection to be closed.
+Closing the oldest of the large holders instead left 224 and 287 failures, against 11,043 and 19,429 successes. The limit of the connections' bytes fell from 96 to 64 MiB, to leave slack.
+
+Without ballots, a PUT with a request ID is a conditional write, and 500 of those a second saturated the ten cores: the median read took 307 ms before the cut, against 19 ms under ballots.
+
 ### Cost of the redesign
 
 The table compares the gateway of 0.4.0 with that of 2044f50, which also has the new audit log. Each had its own cluster of nine servers without ballots, and every write had a request ID.
