@@ -59,5 +59,9 @@ func testConditionalWritesContinue(t *testing.T, r release) {
 			t.Errorf("%s has version %v and value %.20q, expected the successor of %v", key, record.Version, record.Value, version)
 		}
 	}
-	putIf("deleted-conditionally", maskstore.Version{}, nil)
+	deleted, err := client.Get(f.ctx, "deleted-conditionally")
+	if !errors.Is(err, maskstore.ErrNotFound) {
+		t.Fatalf("Get of the deleted record returned %v, expected %v", err, maskstore.ErrNotFound)
+	}
+	putIf("deleted-conditionally", deleted.Version, nil)
 }

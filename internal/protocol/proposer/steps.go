@@ -87,7 +87,7 @@ func (c *call) storeVersion(prepared *register.PrepareResult, options register.S
 	}
 	c.contention.recordBallot(prepared.Ballot)
 	if !stored.IsStored && prepared.Ballot.IsExclusive() {
-		c.ticket.ignoresPassing = true // The members would let the ticket wait for the Commit of this very version.
+		c.ticket.hasFailedStore = true
 	}
 	c.ticket.recordStore(len(options.Value), stored.IsStored)
 	return stored, err

@@ -44,6 +44,9 @@ type ticket struct {
 	committed wire.Position
 	// ignoresPassing is set once a version has passed the ticket's end position without deciding the request.
 	ignoresPassing bool
+	// hasFailedStore makes the call insist on its turn. The members would let
+	// its ticket wait for the Commit of its own version, which nobody sends.
+	hasFailedStore bool
 
 	// roundTime is an estimate that neither a pause of the process nor a slow member inflates.
 	roundTime            time.Duration
@@ -98,7 +101,7 @@ func (t *ticket) endRenewals() {
 // computeEndPosition returns the position from which another writer's version probably decides the request, or zero.
 func (c *call) computeEndPosition() wire.Position {
 	switch {
-	case c.ticket.ignoresPassing:
+	case c.ticket.ignoresPassing, c.ticket.hasFailedStore:
 	case c.request.isPlain():
 		return wire.Position{Counter: c.targetCounter}
 	case c.request.expectsOneETag():
@@ -113,7 +116,9 @@ func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) 
 		arguments.Order = *c.ticket.order
 		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()
-		arguments.RequestID = c.id
+		if !c.ticket.hasFailedStore {
+			arguments.RequestID = c.id
+		}
 		arguments.PatchBytes = c.request.countPatchBytes()
 		arguments.EndPosition = c.computeEndPosition()
 	}

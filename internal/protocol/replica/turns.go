@@ -45,6 +45,17 @@ func convertDecision(decision queue.Decision) turn {
 	return turnGranted
 }
 
+func convertStoreStatus(status wire.Status) queue.StoreVerdict {
+	switch status {
+	case statusDeferred:
+		return queue.StoreAdmitted
+	case wire.StatusPreempted:
+		return queue.StorePreempted
+	default:
+		return queue.StoreIgnored
+	}
+}
+
 // inspectQueuedRecord returns StatusOK if the server would execute a Prepare of the sender of request.
 func (r *Replica) inspectQueuedRecord(role pki.Role, request *wire.Request) (state queue.RecordState, status wire.Status) {
 	p := r.getPartition(request.Record)

@@ -38,10 +38,12 @@ func (c *completion) needsTurn(now time.Duration) bool {
 	return c.result == nil && now >= c.coveredUntil
 }
 
-// setGoal lets a ticket wait again if its call has found that TicketPassed does not decide its request.
+// setGoal lets a ticket take a turn again if its call no longer expects other writers to decide its request.
 func (c *completion) setGoal(request *wire.TicketRequest) {
 	if request.EndPosition != c.endPosition && c.result != nil && c.result.State == wire.TicketPassed {
 		c.result = nil
+	}
+	if request.EndPosition != c.endPosition || request.RequestID != c.requestID {
 		c.coveredUntil = 0
 	}
 	c.requestID = request.RequestID
@@ -57,10 +59,45 @@ func (t *ticket) coverIfReached(now time.Duration, position wire.Position) {
 
 // coverTickets follows the admission of version, whose request table the server has verified.
 func (q *queue) coverTickets(version wire.Version, encodedTable []byte) {
-	// The copies of a request have separate tickets.
-	ticketsByRequestID := map[uint64][]*ticket{}
 	for _, t := range q.tickets {
 		t.coverIfReached(q.now, version.Position())
+	}
+	q.findEntries(q.tickets, version, encodedTable)
+	q.forgetLastStore()
+	if len(q.tickets) > 0 && q.budget.hasSpace("", len(encodedTable)) {
+		q.lastStore = storedTable{version, slices.Clone(encodedTable)}
+		q.budget.addBytes("", len(encodedTable))
+	}
+}
+
+// retireTickets follows a Store that the server has refused. If the other members commit version, the calls that it
+// decides return without a release. Their tickets therefore expire unless those calls renew them.
+func (q *queue) retireTickets(version wire.Version, encodedTable []byte) {
+	q.findEntries(q.tickets, version, encodedTable)
+	for _, t := range q.tickets {
+		t.coverIfReached(q.now, version.Position())
+		if t.result == nil && q.now < t.coveredUntil {
+			t.expiresAt = min(t.expiresAt, t.coveredUntil)
+		}
+	}
+}
+
+// storedTable is the encoded request table of version.
+type storedTable struct {
+	version wire.Version
+	encoded []byte
+}
+
+func (q *queue) forgetLastStore() {
+	q.budget.addBytes("", -len(q.lastStore.encoded))
+	q.lastStore = storedTable{}
+}
+
+// findEntries covers those of tickets whose requests have an entry in the table of version.
+func (q *queue) findEntries(tickets []*ticket, version wire.Version, encodedTable []byte) {
+	// The copies of a request have separate tickets.
+	ticketsByRequestID := map[uint64][]*ticket{}
+	for _, t := range tickets {
 		if t.requestID != 0 && t.result == nil {
 			ticketsByRequestID[t.requestID] = append(ticketsByRequestID[t.requestID], t)
 		}

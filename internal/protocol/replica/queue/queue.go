@@ -17,6 +17,9 @@ type queue struct {
 	tickets []*ticket // in ascending order
 	turn    turn
 	newest  wire.Version // the highest version that the server is known to hold
+	// lastStore finishes a ticket that arrives after the version which decides it. Its call has
+	// the result from other members, so the ticket would block this member's queue for its lease.
+	lastStore storedTable
 	// syncedNonce is that of the last version that became durable. HandleSync can overtake HandleStore.
 	syncedNonce uint64
 	budget      *budget
@@ -127,6 +130,7 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 	t.setGoal(arguments)
 	if isNew {
 		t.coverIfReached(q.now, state.Highest.Position())
+		q.findEntries([]*ticket{t}, q.lastStore.version, q.lastStore.encoded)
 	}
 	t.finishIfDecided(state.Committed)
 	q.storeAnnouncement(t, arguments)

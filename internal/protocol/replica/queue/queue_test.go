@@ -77,7 +77,7 @@ func (f *fixture) sendStore(writer, counter uint64, requestIDs ...uint64) wire.V
 	for _, id := range requestIDs {
 		table.Entries = append(table.Entries, requesttable.NewEntry(id, time.Unix(1, 0), requesttable.Replaced, version))
 	}
-	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: version, Table: table.Encode()}, true)
+	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: version, Table: table.Encode()}, StoreAdmitted)
 	return version
 }
 
@@ -190,6 +190,27 @@ func TestTicketIsFinishedOnlyByTheCommitOfItsEntry(t *testing.T) {
 	f.checkState(2, wire.TicketIsNext)
 }
 
+func TestLateTicketOfADecidedRequestBlocksNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.joinQueue(1, 3)
+	f.state.Committed = f.sendStore(1, 1, 1, 2)
+	f.sendTicket(2, wire.TicketRequest{})
+	f.checkState(2, wire.TicketRecorded)
+	f.HandleSync(f.now, wire.RecordID{}, f.state.Committed)
+	f.checkDecision(3, Execute)
+}
+
+func TestTicketsThatARefusedStoreDecidesBlockNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.sendTicket(1, wire.TicketRequest{EndPosition: wire.Position{Counter: 1}})
+	f.sendTicket(2, wire.TicketRequest{EndPosition: wire.Position{Counter: 2}})
+	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: wire.Version{Counter: 1}}, StorePreempted)
+	f.checkState(2, wire.TicketIsNext)
+	f.advanceTime(testLease)
+	f.sendTicket(2, wire.TicketRequest{EndPosition: wire.Position{Counter: 2}})
+	f.checkState(2, wire.TicketIsNext)
+}
+
 func TestPatchIsInvitedAgainForEachNewValue(t *testing.T) {
 	f, patch := newFixture(t), wire.TicketRequest{PatchBytes: 100}
 	newest := wire.Version{Counter: 1, Digest: [32]byte{1}}
@@ -201,7 +222,7 @@ func TestPatchIsInvitedAgainForEachNewValue(t *testing.T) {
 	f.sendTicket(2, patch)
 	f.sendTicket(3, patch)
 	f.checkState(2, wire.TicketWaiting)
-	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: newest}, true)
+	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: newest}, StoreAdmitted)
 	f.checkState(2, wire.TicketInvited)
 	f.sendTicket(1, wire.TicketRequest{Action: wire.TicketCollect, PatchBytes: 100})
 	f.sendPrepare(1)

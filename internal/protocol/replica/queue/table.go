@@ -73,6 +73,7 @@ func (t *Table) updateQueue(now time.Duration, record wire.RecordID, creates boo
 	callbacks := q.callbacks
 	q.callbacks = nil
 	if q.isEmpty() {
+		q.forgetLastStore()
 		delete(t.queues, record)
 	}
 	t.mutex.Unlock()
@@ -109,9 +110,18 @@ func (t *Table) HandleTicket(now time.Duration, request *wire.Request, state Rec
 	return reply
 }
 
-// HandleStore ends the turn of a Store's writer. If the server has admitted the Store,
-// the tickets that its Commit would finish give up their turns for a while.
-func (t *Table) HandleStore(now time.Duration, request *wire.Request, isAdmitted bool) {
+// StoreVerdict says what the server has done with a Store.
+type StoreVerdict uint8
+
+// The arguments of HandleStore.
+const (
+	StoreAdmitted  StoreVerdict = iota
+	StorePreempted              // the other members may still choose its version
+	StoreIgnored                // for any other reason
+)
+
+// HandleStore ends the turn of a Store's writer. The tickets that its version decides give up their turns for a while.
+func (t *Table) HandleStore(now time.Duration, request *wire.Request, verdict StoreVerdict) {
 	if request.Kind != wire.KindStore || request.IsWriteBack || request.IsReplaced {
 		return
 	}
@@ -121,8 +131,11 @@ func (t *Table) HandleStore(now time.Duration, request *wire.Request, isAdmitted
 		t.mutex.Unlock()
 	}
 	t.updateQueue(now, request.Record, false, func(q *queue) {
-		q.endTurnOfNonce(request.Version.RecordBallot.Nonce, isAdmitted)
-		if isAdmitted {
+		q.endTurnOfNonce(request.Version.RecordBallot.Nonce, verdict == StoreAdmitted)
+		switch verdict {
+		case StorePreempted:
+			q.retireTickets(request.Version, request.Table)
+		case StoreAdmitted:
 			q.recordVersion(request.Version)
 			q.coverTickets(request.Version, request.Table)
 		}
