@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -133,7 +134,27 @@ func TestWriterThatReachesFewMembersBlocksNoOther(t *testing.T) {
 	isolated.start(0)
 	s.runFor(10 * time.Millisecond)
 	longest := s.runUpdatesUntil(20*time.Second, func() bool { return false })
-	s.require(!isolated.progress.isDone && longest < 3*time.Second, "another call waited for %v, expected under 3s", longest)
+	s.require(!isolated.progress.isDone && longest < 1500*time.Millisecond, "another call waited for %v, expected under 1.5s", longest)
+}
+
+func TestWriterWhoseStoreIsLostLosesItsTurn(t *testing.T) {
+	s := newTurnScript(t)
+	s.startCrashingUpdate(s.addClient(), s.record)
+	s.runFor(5 * time.Millisecond)
+	lossy := s.addClient()
+	s.addRule(dropMessage, func(m message) bool { return m.host == lossy && m.request.Kind == wire.KindStore })
+	lossy.newQueuedUpdate(s.record).start(0)
+	s.runFor(150 * time.Millisecond)
+	s.waitForResult(s.addClient().newQueuedUpdate(s.record).start(600 * time.Millisecond).progress)
+}
+
+func TestChangeOfSixSecondsGetsItsTurn(t *testing.T) {
+	knownbug.ExpectFailure(t, "transport-lead-3", "the Update has not succeeded", func(t *testing.T) {
+		s := newTurnScript(t)
+		slow := s.newSlowUpdate(func() time.Duration { return 6 * time.Second }).start(0).progress
+		s.runUpdatesUntil(time.Minute, slow.hasSucceeded)
+		s.require(slow.hasSucceeded(), "the Update has not succeeded within a minute")
+	})
 }
 
 func TestRefusedBatchKeepsTheETag(t *testing.T) {

@@ -33,7 +33,7 @@ func (c *call) evaluateChange(change Change, base register.ReadResult, slot wire
 	} else {
 		base.Value = bytes.Clone(base.Value)
 	}
-	effect, err := change(base, slot)
+	effect, err := c.runChange(change, base, slot)
 	if err != nil {
 		return nil, changeError{err}
 	}

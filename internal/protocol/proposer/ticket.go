@@ -15,7 +15,7 @@ const (
 	minLease        = 250 * time.Millisecond
 	// minTurn exceeds the round trip in which a writer answers its promises with its Store, also on a busy link.
 	minTurn = 100 * time.Millisecond
-	// In its turn a call renews its ticket for minRenewalTime, or for twice as long as its longest attempt.
+	// While Request.Change runs, a call renews its ticket for minRenewalTime, or for twice its longest earlier run.
 	minRenewalTime = 2 * time.Second
 	// maxRenewalTime leaves the writers behind a call that hangs half of the default timeout.
 	maxRenewalTime = 5 * time.Second
@@ -51,6 +51,7 @@ type ticket struct {
 	// roundTime is an estimate that neither a pause of the process nor a slow member inflates.
 	roundTime            time.Duration
 	firstPrepareDuration time.Duration
+	longestChange        time.Duration
 	longestAttempt       time.Duration
 	largestBytes         int    // of the values that the call has read or sent
 	stopRenewals         func() // nil unless they run
@@ -125,7 +126,7 @@ func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) 
 	return &wire.Request{Kind: wire.KindTicket, Record: c.request.Record, TicketID: c.ticket.id, Window: window, Ticket: arguments}
 }
 
-// beginTurn precedes each Prepare. The renewals also cover Request.Change, which may be slow.
+// beginTurn precedes each Prepare.
 func (c *call) beginTurn() {
 	t := &c.ticket
 	t.endRenewals()
@@ -137,10 +138,32 @@ func (c *call) beginTurn() {
 	if c.request.canJoinBatch() {
 		c.collection = c.env.SendTicket(c.newTicketRequest(wire.TicketCollect, minLease))
 	}
-	// A server has no timer for each turn, so a renewal also makes it end an earlier turn that has expired.
-	interval := t.computeLease() / 5
-	renewalTime := min(max(minRenewalTime, 2*t.longestAttempt), maxRenewalTime+2*t.estimateTransferTime())
-	t.stopRenewals = c.env.RepeatTicket(c.newTicketRequest(wire.TicketRenew, 0), interval, int(renewalTime/interval))
+	c.renewDuringRound()
+}
+
+// renewDuringRound allows no time for lost messages, so that one client with a bad link delays the others only briefly.
+func (c *call) renewDuringRound() { c.renewTicket(c.ticket.computeLease()) }
+
+// runChange calls change, which may be the application's and may be slow.
+func (c *call) runChange(change Change, base register.ReadResult, slot wire.Version) (Effect, error) {
+	c.renewTicket(min(max(minRenewalTime, 2*c.ticket.longestChange), maxRenewalTime))
+	startedAt := c.env.Now()
+	effect, err := change(base, slot)
+	c.ticket.longestChange = max(c.ticket.longestChange, c.env.Now().Sub(startedAt))
+	c.renewDuringRound()
+	return effect, err
+}
+
+// renewTicket replaces the renewals in the background by ones that last for duration. They are frequent,
+// because a server has no timer for each turn: a renewal also makes it end an earlier turn that has expired.
+func (c *call) renewTicket(duration time.Duration) {
+	const renewalsPerLease = 5
+	t := &c.ticket
+	t.endRenewals()
+	if t.state == ticketQueued {
+		interval := t.computeLease() / renewalsPerLease
+		t.stopRenewals = c.env.RepeatTicket(c.newTicketRequest(wire.TicketRenew, 0), interval, int(duration/interval))
+	}
 }
 
 // releaseTicket spares the next writer the wait for the lease.

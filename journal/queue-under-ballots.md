@@ -1,0 +1,46 @@
+# The writers' queue under ballots
+
+## The problem
+
+With [Paxos on the record](ballots.md), a Prepare makes the members refuse every Store in flight. A version that only some members hold can be neither excluded nor written back, so each reader needs several rounds.
+The prototype had no queue, and a hot record's read p99 rose from 44 ms to between 79 and 2,057 ms. `docs/patches.md` specifies the queue that was built.
+
+## How a writer waits
+
+| Option | Decision |
+|---|---|
+| The server holds each waiting writer's Prepare, as the model did. | Rejected without building it. The transport takes a request that is unanswered for 250 ms for a network fault, and would repeat it, probe and dial. |
+| Writers poll, as in 0.4.0, and prepare once they are first. | Rejected by calculation. A turn takes at least two round trips, so 200 `Update` calls need about 10 s at 2 to 30 ms. |
+| A Ticket request is answered at once and then gets follow-ups. Only the next three writers send a Prepare, which is held for at most 150 ms. | Chosen. 200 `Update` calls take 5.4 s in the simulator, and 6.6 s beside two silent members. |
+
+The model woke a waiting call, which then read the record with its table. Here the members report the call's entry once they have committed it, and b+1 equal reports end the call. That saves 200 reads of up to 20 KB for each batch.
+
+## What each change gained
+
+These are runs of real processes on a busy machine, which were not alternated, at round trips of 2 to 30 ms.
+
+| Change | Measurement | Before | After |
+|---|---|---|---|
+| A Prepare waits for the plain writers that have a shared promise. In the same step, clocks began to break ties between tickets, and finished calls stopped sending releases. | `hot-mixed`: read p99, where 0.4.0 had 55 ms | 2,707 ms | 57 ms |
+| The same step | Queued Prepares that failed | 72 of 160 | 9 of 52, and 30 of 71 |
+| A repeated datagram keeps its ticket's follow-ups, and a turn is protected for 100 ms instead of 50. | `mass-casualty-edited` at a quarter of its size | 11 calls waited for a whole poll, and 5 Stores were preempted. | Not measured alone |
+| A ticket that arrives after the Store that decides it is finished at once. | Series of bursts of 200 PUTs, beside two stale liars, whose worst took over 0.8 s | 3 of 5, with 12 bursts each | 5 of 12, with 6 each: no gain |
+| A member that refuses a Store retires the tickets that the Store decides. | The same, on two cores | 5 of 12 | 0 of 12; the worst burst took 0.66 s |
+
+The model had missed the first rule, because its hot record got a request table at once. In `hot-mixed` nearly every conditional write ends in a conflict and stores nothing.
+The record therefore kept its shared ballots, and each of those Prepares preempted several plain Stores. `hot-mixed-edited` covers the other case.
+
+The late ticket was a wrong guess about the slow bursts. The rule stays, because a ticket and a Store can take different transports.
+The cause was a member that had promised another writer. It refused the batch, got no Commit, and kept 160 tickets whose calls had returned. With two liars, the next batch needed that member.
+
+## Corrections of the design
+
+- **A refusal has its entry at the anchor.** The model had no failing patches, and skipped an announcement only if the horizon was above its anchor. A refused patch keeps the ETag, so after its entry's eviction a stale announcement could still have applied it. The table now keeps a refusal horizon. Testing "at or above" instead would have stopped all batching after a restore, which puts the horizon at the current position.
+- **Only a patch's writer applies other patches.** In the model any writer did. The ETag of a PUT would then have named a value that its caller had not seen, and its next conditional write would have erased those patches.
+- **An announcement names one value.** See [the bug](bug-abandoned-write-follows-a-later-edit.md).
+- **A writer whose Store has failed insists on its turn.** Otherwise the members made its ticket wait for the Commit of its own version, while readers had to run empty ballots. Beside two forging members, that change alone lowered the read p99.9 of `edits-two-lying` from 260, 192 and 407 ms to 96, 153 and 198 ms, in alternated runs.
+
+## The cost
+
+Concurrent plain writes of an edited record take about five round trips instead of two. One of them only delivers the value of a replaced write, so that no write is acknowledged before a write quorum has received it.
+In three alternated runs on an idle machine with 32 cores, the write p99 of `hot-mixed-edited` rose from 61, 62 and 61 ms to 159, 156 and 157 ms.
