@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -70,6 +71,8 @@ func (c liveCluster) postdateCertificate(path string, issuedAt time.Time) {
 	c.check(err)
 	identity, publicKey, err := pki.ParseCertificate(certificatePEM)
 	c.check(err)
+	// A cutoff covers the original certificate, so the next revocation would add the key that both share.
+	c.check(os.Remove(filepath.Join(admin.Admin.IssuedDirectory, identity.ID+"-"+identity.Serial+".crt")))
 	identity.PostdatedTo = issuedAt
 	certificatePEM, err = authority.Issue(identity, publicKey, time.Now(), time.Hour)
 	c.check(errors.Join(err, os.WriteFile(path, certificatePEM, 0o600)))
