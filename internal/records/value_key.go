@@ -9,6 +9,6 @@ import (
 
 // CheckValueKey returns the error that every write has while the keyring lacks the cluster's active value key.
 func (s *Store) CheckValueKey() error {
-	_, _, err := s.sealValue(context.Background(), wire.RecordID{}, wire.Version{}, envelope.Plaintext{})
+	_, err := s.sealValue(context.Background(), wire.RecordID{}, wire.Version{}, envelope.Plaintext{})
 	return err
 }

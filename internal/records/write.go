@@ -140,6 +140,6 @@ func (w *write) sealValue(version wire.Version, next envelope.Plaintext) (stored
 		return nil, err
 	}
 	next.Key = w.Key
-	_, stored, err = w.env.store.sealValue(w.env.ctx, w.id, version, next)
+	stored, err = w.env.store.sealValue(w.env.ctx, w.id, version, next)
 	return stored, err
 }
