@@ -39,5 +39,7 @@ A floor needs no vote if its term cannot have existed when the server's boot ID 
 ## Wrong guesses
 
 - A new member's Advance replies looked harmless. With n=5, they let the old and the new group advance separately, so the member counts only after the fence.
+- A report more than one above the vouched term looked like a certain lie. But after an old disk, a liar and a departure, the only member with the true term was needed as a source, and no floor was ever found (one seed of 21,000).
+  The group now follows any higher report by one term a second, which a liar could cause anyway.
 - `cluster apply` waited only for catch-ups. Successive steps could then replace every member that knew the terms.
 - Batches that grew only below 0.4 s starved on a link of 1 Mbit/s, where summaries keep a queue of 1 s, and each poll requested all reports again. A server with 16,384 partitions still lacked floors after 120 simulated seconds. Batches now aim at 1.5 s, and polls wait for other work, which takes 45 s.

@@ -121,6 +121,16 @@ func TestAgentCompletesAnInterruptedAdvance(t *testing.T) {
 	s.waitForResult(edit)
 }
 
+func TestGroupFollowsTheOnlyMemberThatHasKeptItsTerm(t *testing.T) {
+	s := newWriteScript(t, BallotsFromStart)
+	s.startLying(staySilent, staySilent)
+	advanceDirectly(wire.FirstTerm+6, s.holders[0])
+	wipeDisks(s.holders[1:3]...)
+	s.restartAllServers()
+	s.startDefaultAgent()
+	s.runUpdate()
+}
+
 func TestAgentAdvancesAPartitionAtMostOnceASecond(t *testing.T) {
 	const seconds = 20
 	s := newWriteScript(t, BallotsFromStart)

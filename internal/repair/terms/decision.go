@@ -27,7 +27,8 @@ type progress struct {
 	vouched uint64
 	// complete is the highest term that a write quorum has reached, or 0 without q reports.
 	complete uint64
-	// isInterrupted means that a member claims the term after vouched, as it would after an interrupted advance.
+	// isInterrupted means that a member claims a term above vouched. That follows an interrupted
+	// advance, or the loss of the other disks that had its term.
 	isInterrupted bool
 }
 
@@ -40,7 +41,7 @@ func (r rules) measureProgress(reports []wire.TermReport) (p progress) {
 	slices.Sort(terms)
 	if len(terms) >= r.Vouch {
 		p.vouched = terms[len(terms)-r.Vouch]
-		p.isInterrupted = slices.Contains(terms, p.vouched+1)
+		p.isInterrupted = terms[len(terms)-1] > p.vouched
 	}
 	if len(terms) >= r.WriteQuorum {
 		p.complete = max(terms[len(terms)-r.WriteQuorum], r.minTerm)
