@@ -44,3 +44,9 @@ The cause was a member that had promised another writer. It refused the batch, g
 
 Concurrent plain writes of an edited record take about five round trips instead of two. One of them only delivers the value of a replaced write, so that no write is acknowledged before a write quorum has received it.
 In three alternated runs on an idle machine with 32 cores, the write p99 of `hot-mixed-edited` rose from 61, 62 and 61 ms to 159, 156 and 157 ms.
+
+## Why `edits` misses 70 ms
+
+Its write p99 is 112 to 114 ms, against 235 to 241 ms in 0.4.0. The queue plays no part, because these writes are uncontended.
+In three runs at a low rate, 18 to 19% of the Stores took more than one round beside a forging and a paused server. With only the paused one, 2% did.
+The probable cause, which is not verified: the liar completes the Prepare's write quorum, so the client lacks the latest inspection of the eighth correct member, and must confirm that member's acknowledgement in a new window.
