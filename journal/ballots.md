@@ -93,3 +93,23 @@ The model's second trigger, an empty ballot after four attempts without a refusa
 A replaced write now gets the same treatment in one more round, so the promise keeps its meaning.
 
 **Shared ballots obey rule Q too.** The design let a plain write proceed on x equal promises. One member above that ballot and b silent ones would then block reads until an empty ballot. A Query now goes to all members, and needs q that admit the ballot.
+
+## Reads beside a continuous editor
+
+The first implementation read `hot-edits` with a p99 of 62.4 ms against 54.6 ms for 0.4.0, on an otherwise idle 32-core machine. Twice as many edits complete, so more reads overlap one.
+We expected refused write-backs to be the cause. Traces of the slow reads showed none. Most had all eight correct members as holders, but an inspection that the client had not yet heard of disqualified some.
+Such a read waited 10 ms for follow-ups that could not help, and then for a second round.
+
+- **Early renewal.** A read that knows this starts its second round at once.
+- **Follow-ups of Commits.** A server also sends a follow-up when it commits a version of an exclusive ballot, so b+1 near members end the read.
+
+Three alternated runs on ten reserved cores of a busy machine, with ten servers and round trips of 2 to 30 ms:
+
+| | Read p50 in ms | Read p99 in ms |
+|---|---|---|
+| 0.4.0 | 22.0; 19.7; 19.7 | 62.8; 58.7; 58.2 |
+| Early renewal | 23.8; 23.6; 23.4 | 57.0; 57.7; 57.7 |
+| Follow-ups of Commits | 21.8; 21.4; 21.6 | 58.3; 59.2; 58.9 |
+| Both | 21.8; 22.6; 21.5 | 55.0; 60.3; 52.2 |
+
+The load generator's p99 lag was 13 ms in the first run of 0.4.0, 5 ms in the second run with both changes, and at most 2.6 ms otherwise. We kept both.

@@ -102,9 +102,14 @@ func (o *operation) restartInspectedWindow(c *candidate, isOverdue bool) {
 
 // prepareWriteBackWindow saves a write-back a round if the pages already show that inspections disqualify its holders.
 func (r *Read) prepareWriteBackWindow() {
-	if r.window.inspected != 0 && (r.window.heard&^r.window.inspected).Len() < r.thresholds.WriteQuorum {
+	if r.needsNewAckWindow() {
 		r.startAckWindow()
 	}
+}
+
+// needsNewAckWindow reports whether inspections keep the members that have answered from forming a write quorum.
+func (r *Read) needsNewAckWindow() bool {
+	return r.window.inspected != 0 && (r.window.heard&^r.window.inspected).Len() < r.thresholds.WriteQuorum
 }
 
 // expireAcknowledgements starts a new window if the current one has ended. A window outlasts quorum.AckWindow

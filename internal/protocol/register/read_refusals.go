@@ -57,10 +57,12 @@ func (r *Read) refreshPages() {
 
 // fetchBesideWriteBack requests what the write-back lacks, and the content of any candidate that has become stable.
 func (r *Read) fetchBesideWriteBack() {
-	if !r.writeBack.hasValue() {
-		r.fetchValue(r.writeBack)
-	} else if !r.writeBack.hasTable() {
-		r.fetchTable(r.writeBack)
+	switch c := r.writeBack; {
+	case c.holders.Len() >= r.thresholds.WriteQuorum && !r.isRetried: // Renewing the acknowledgements should suffice.
+	case !c.hasValue():
+		r.fetchValue(c)
+	case !c.hasTable():
+		r.fetchTable(c)
 	}
 	for _, c := range r.candidates {
 		if r.isReturnable(c) && !r.isVerified(c) && r.isStable(c) {

@@ -85,7 +85,7 @@ func (r *Read) requestEvidence() {
 	hasQuorum := r.reported.Len() >= r.thresholds.WriteQuorum || r.isCollectionFinished()
 	switch {
 	case verified != nil:
-		if hasQuorum && !r.awaitsFollowUps() && !r.awaitsExclusions(verified) {
+		if hasQuorum && !r.awaitsFollowUps(verified) && !r.awaitsExclusions(verified) {
 			r.writeBack = verified
 			r.prepareWriteBackWindow()
 			if verified.version.RecordBallot.IsExclusive() {
@@ -131,8 +131,11 @@ func (r *Read) sendWriteBack() {
 	r.stabilize(r.writeBack, skipped)
 }
 
-// awaitsFollowUps reports whether follow-ups may still save the write-back. A member with a truncated page sends none.
-func (r *Read) awaitsFollowUps() bool {
+// awaitsFollowUps reports whether follow-ups may still save the write-back of c. A member with a truncated page sends none.
+func (r *Read) awaitsFollowUps(c *candidate) bool {
+	if c.version.RecordBallot.IsExclusive() && r.needsNewAckWindow() {
+		return false // Only a Commit could still save it, and the write-back's own follow-ups report that too.
+	}
 	return !r.isInWriteBurst() && r.isPostponed(r.startedAt+r.group.Plan.FollowUpDelay)
 }
 

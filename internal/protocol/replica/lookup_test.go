@@ -62,6 +62,15 @@ func TestFollowUpReportsEachVersionOnceItIsDurableWithinTheWindow(t *testing.T) 
 	requireEqual(t, "follow-ups", recorder.versions, []wire.Version{w.version})
 }
 
+func TestFirstCommitOfAnExclusiveBallotHasAFollowUp(t *testing.T) {
+	f, store := startBallotFixture(t), newEditStore(newBallot(1, 1), 1)
+	f.callAsClient(store)
+	recorder := f.subscribe(store.Record)
+	f.commitStore(store)
+	f.commitStore(store)
+	requireEqual(t, "follow-ups", recorder.versions, []wire.Version{store.Version})
+}
+
 func TestFollowUpsAreBounded(t *testing.T) {
 	f, record := startFixture(t, newOptions(t)), newWrite(0, 1).record
 	var recorders []*followUpRecorder
