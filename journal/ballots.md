@@ -79,6 +79,12 @@ The model had no paging, inspections or epochs. The first five flaws were found 
    With exactly q members answering, no ballot ever got x equal promises: 16 of 2,000 seeds without server faults stalled. A Prepare now asks again at once, with a minimum 64 rounds ahead. After that change, 2 of 5,000 stalled.
 7. **A Store waited for good.** Those two seeds had q holders and one correct refusal. One holder was a liar whose acknowledgement never counted in any window. A round now gives up after a timeout that doubles with each attempt, whenever some member has refused.
 
+Fault tests on real processes found two more in these rules.
+
+8. **A failed `Put` replaced a later one.** The later `Put` selected the failed one's counter, a reader completed the failed one, and the later one counted as replaced. That is linearizable, but in a shared ballot the later time wins.
+   A replacement with the target counter must now have a time within the call.
+9. **Nearly full disks blocked reads.** A refused edit had raised the promises, so a partial version needed an empty ballot, which obeyed the limit for new values. A reader's empty ballot now uses the reserve for write-backs.
+
 ## Other decisions
 
 **Readers share a nonce.** In the model a blocked reader took a ticket in the writers' queue, and ran an ordinary exclusive ballot. With 2,000 reads a second, readers without tickets would preempt each other for good.

@@ -218,7 +218,7 @@ var proposerMutations = []Mutation{
 	},
 	{
 		Name: "plain-write-resends-early", File: "plain.go",
-		Old: "c.open == nil && ", New: "",
+		Old: "return c.request.isPlain() && c.open == nil", New: "return c.request.isPlain()",
 		Test: "TestPlainWriteIsNotReplacedByAVersionBelowItsOwn",
 	},
 	{
@@ -229,6 +229,11 @@ var proposerMutations = []Mutation{
 		Name: "creation-replaces-plain-write", File: "plain.go",
 		Old: " && version.GetOrigin() != 0", New: "",
 		Test: "TestCreationDoesNotReplaceAPlainWrite",
+	},
+	{
+		Name: "earlier-write-replaces-plain-write", File: "plain.go",
+		Old: " && !c.isEarlierWrite(version)", New: "",
+		Test: "TestPlainWriteIsNotReplacedByOneThatBeganBeforeIt", NeedsSchedule: true,
 	},
 	{
 		Name: "replaced-value-is-not-delivered", File: "result.go",

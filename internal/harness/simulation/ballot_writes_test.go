@@ -94,7 +94,7 @@ func TestPreparePagesThroughPendingVersionsWhileAMemberRestarts(t *testing.T) {
 	s.holders[0].start()
 	s.removeRule(pages)
 	edit := s.waitForResult(update)
-	s.require(hidden.Less(edit), "the edit %v has replaced the acknowledged write %v without reading it", edit, hidden)
+	s.require(hidden.ETag().Less(edit), "the edit %v has replaced the acknowledged write %v without reading it", edit, hidden)
 }
 
 // The first edit is admitted but not yet on disk when the second one prepares.
@@ -132,7 +132,7 @@ func TestRemovalDoesNotReviveAPreemptedEdit(t *testing.T) {
 	s.updatePartially(s.holders[0])
 	s.startRemovingAgent()
 	s.waitUntilNoneIsPending(s.record)
-	preempted.runUntilStep(stepReadRecord)
+	preempted.runUntilStep(stepPrepare)
 	s.require(s.counts[CountPreemptedStores] == 1, "the members have admitted a version below their promises")
 	s.requireETag(preempted.requireResult(nil))
 }

@@ -68,6 +68,8 @@ type call struct {
 	// targetCounter, in a plain write, is above the counter of every version that was chosen before the call. It is 0
 	// until the first Query.
 	targetCounter uint64
+	// startUnixNano is the time at which the call began, or 0 once it has raised targetCounter.
+	startUnixNano int64
 	// open, unless nil, has been sent and may still take effect. A call has at most one such proposal.
 	open *proposal
 	// isDelegated says that another call may make the request take effect, as far as this one knows.
@@ -85,6 +87,7 @@ type call struct {
 
 func newCall(env Environment, request Request) *call {
 	c := &call{env: env, request: request, id: request.ID, ticket: ticket{id: drawNonzero(env)}}
+	c.startUnixNano = env.Now().UnixNano()
 	if request.ID == 0 && !request.IsUnconditional {
 		c.id = drawNonzero(env)
 	}

@@ -26,5 +26,21 @@ func (c *call) writeShared(prepared register.PrepareResult) (*Result, error) {
 // isReplacedIn reports whether the chain of version begins with an unconditional write that was not chosen
 // before this plain write began. This one can then be ordered directly before that write, if it is not that write.
 func (c *call) isReplacedIn(version wire.Version) bool {
-	return version.Counter >= c.targetCounter && version.GetOrigin() != 0
+	return version.Counter >= c.targetCounter && version.GetOrigin() != 0 && !c.isEarlierWrite(version)
+}
+
+// isEarlierWrite reports whether the chain of etag has the target counter, but began before this call by the writers'
+// clocks. Its caller may have given up long ago, so this write should win, as it would in a shared ballot.
+// At or above the open proposal the result is false, because that proposal may have taken effect.
+func (c *call) isEarlierWrite(etag wire.Version) bool {
+	isBelowProposal := c.open == nil || etag.Less(c.open.etag)
+	return etag.Counter == c.targetCounter && etag.UnixNano < c.startUnixNano && isBelowProposal
+}
+
+// skipEarlierWrite lets the call wait for the next writer's version. It does so once, so a fast clock costs one turn.
+func (c *call) skipEarlierWrite(stable wire.Version) {
+	if c.request.isPlain() && c.open == nil && c.isEarlierWrite(stable.ETag()) {
+		c.targetCounter++
+		c.startUnixNano = 0
+	}
 }

@@ -22,6 +22,7 @@ func (c *call) concludeFromStable(stable register.ReadResult) (*Result, error) {
 		return nil, err
 	case result == nil:
 		c.discardProposal(stable.Version)
+		c.skipEarlierWrite(stable.Version)
 	case c.isAboveProposal(stable.Version):
 		return c.finishResult(result, stable)
 	}

@@ -103,7 +103,7 @@ func makeBallot(round uint64) wire.RecordBallot {
 }
 
 func makeETag(counter uint64) wire.Version {
-	return wire.Version{Counter: counter, UnixNano: 5, Digest: sha256.Sum256([]byte{byte(counter)})}
+	return wire.Version{Counter: counter, UnixNano: time.Unix(1001, 0).UnixNano(), Digest: sha256.Sum256([]byte{byte(counter)})}
 }
 
 // makeState returns a function for another writer's version.
@@ -236,6 +236,18 @@ func TestCreationDoesNotReplaceAPlainWrite(t *testing.T) {
 	env.addPrepare(3, true, makeState(wire.Version{}.NextSlot(), 2, requesttable.Table{}))
 	if result, err := env.runWrite(Request{IsUnconditional: true}); err != nil || result.Outcome != requesttable.Applied || result.ETag.Counter != 2 {
 		t.Errorf("Write returned %+v and %v, expected a new value with counter 2", result, err)
+	}
+}
+
+func TestPlainWriteIsNotReplacedByOneThatBeganBeforeIt(t *testing.T) {
+	abandoned := makeETag(2)
+	abandoned.UnixNano = 1
+	adopted := makeState(abandoned, 3, requesttable.Table{})
+	env := &scriptedEnvironment{stores: []bool{false, true}, reads: []func() register.ReadResult{adopted}}
+	env.addPrepare(2, true, makeBase(1, 1))
+	env.addPrepare(4, true, adopted)
+	if result, err := env.runWrite(Request{IsUnconditional: true}); err != nil || result.Outcome != requesttable.Applied || result.ETag.Counter != 3 {
+		t.Errorf("Write returned %+v and %v, expected a new value with counter 3", result, err)
 	}
 }
 
