@@ -133,14 +133,15 @@ func (d *faultyDisk) submitBatch(outcomeCount, readCount int) {
 func (d *faultyDisk) submitEntry(entry Entry, isOutcome bool) {
 	var err error
 	if isOutcome {
-		d.log.AppendOutcome(d.t.Context(), entry)
+		// AppendOutcome discards this error.
+		err = d.log.appendLine(d.t.Context(), newRequest(d.log.completeEntry(entry).encodeLine(), retainAfterFailure))
 	} else {
 		err = d.log.Append(d.t.Context(), entry)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.isAnswered[entry.Record] = err == nil
-	if err == nil && !isOutcome && !d.isSynced[entry.Record] {
+	d.isAnswered[entry.Record] = err == nil || isOutcome
+	if err == nil && !d.isSynced[entry.Record] {
 		d.t.Errorf("request %s was answered before the fsync of its entry", entry.Record)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 func TestBlockedAuditDiskRefusesRequestsInTime(t *testing.T) {
@@ -74,8 +73,8 @@ func TestOutcomeOfAWriteIsLoggedWhenTheLogResumes(t *testing.T) {
 
 func TestBlockedAuditDiskBoundsTheValuesOfWaitingReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const maxHeldBytes = 181 << 20 // not MaxBytes, so that a higher limit fails
 		f := newFixture(t)
-		maxHeldBytes := int64(f.handler.memory.MaxBytes(limits.SmallOperation))
 		f.putRecord("key", largeValue[:maxSmallReadBytes])
 		unblock := f.blockAuditLog()
 		var heldBytes atomic.Int64

@@ -167,11 +167,12 @@ func TestLargeRequestsQueueAndSucceed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putRecord("read", largeValue[:maxSmallReadBytes+1])
+		const maxWritingBytes = 197 << 20 // not MaxBytes, so that a higher limit fails
 		var writingCount atomic.Int64
 		f.store.intercept = func(_ context.Context, key string) error {
 			if key == "written" {
 				defer writingCount.Add(-1)
-				if count := writingCount.Add(1); count*writeCopyCount*maskstore.MaxValueBytes > int64(f.handler.memory.MaxBytes(limits.LargeWrite)) {
+				if count := writingCount.Add(1); count*writeCopyCount*maskstore.MaxValueBytes > maxWritingBytes {
 					t.Errorf("%d large writes are in progress, which exceeds their memory", count)
 				}
 			}

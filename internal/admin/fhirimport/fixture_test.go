@@ -2,7 +2,10 @@ package fhirimport
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -85,8 +88,18 @@ func (c *testCluster) Export(ctx context.Context, output io.Writer, options bulk
 	return (&backup.Cluster{Cluster: c.Connection, Ledgers: c.Cluster}).Export(ctx, output, options)
 }
 
+// exportSummary writes a backup, and returns the summary that the verification of its file gives.
 func (c *testCluster) exportSummary() backup.Summary {
-	result, err := c.Export(c.t.Context(), io.Discard, bulk.Options{})
+	c.t.Helper()
+	file, err := os.Create(filepath.Join(c.t.TempDir(), "backup"))
 	requireNoError(c.t, err)
-	return result.Summary
+	result, err := c.Export(c.t.Context(), file, bulk.Options{})
+	requireNoError(c.t, errors.Join(err, file.Close()))
+	verified, err := backup.OpenBackup(c.t.Context(), file.Name(), c.Keyring, nil)
+	requireNoError(c.t, err)
+	requireNoError(c.t, verified.Close())
+	if verified.Summary.Checksum != result.Checksum {
+		c.t.Fatalf("the verified summary is %+v, expected %+v", verified.Summary, result.Summary)
+	}
+	return verified.Summary
 }

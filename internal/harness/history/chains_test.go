@@ -37,6 +37,8 @@ func TestCheckDecidesKnownConditionalHistories(t *testing.T) {
 		"two unknown, never applied":      {[]Operation{put, withOutcome(putIf, Unknown), successor, newPutIf(1, 1, 4, 60, 70)}, true},
 		"two unknown, applied late":       {[]Operation{put, withOutcome(putIf, Unknown), successor, newGet(1, 60), newGet(3, 70)}, true},
 		"successor of a loser":            {[]Operation{put, withOutcome(putIf, Unknown), successor, newPutIf(1, 1, 4, 60, 70), newGet(3, 80)}, false},
+		"unknown outcome, stale value":    {[]Operation{put, newOperation(Write, 3, 12, 15), withOutcome(putIf, Unknown)}, false},
+		"unknown outcome, stale absence":  {[]Operation{put, withOutcome(newPutIf(Absent, Absent, 2, 20, 30), Unknown)}, false},
 		"two winners":                     {[]Operation{put, putIf, newPutIf(1, 1, 3, 20, 50)}, false},
 		"two winners, one unknown":        {[]Operation{put, withOutcome(putIf, Unknown), newPutIf(1, 1, 3, 60, 70), newGet(2, 80)}, false},
 		"two winners in a row":            {[]Operation{put, putIf, newPutIf(1, 2, 3, 20, 50)}, false},

@@ -118,6 +118,7 @@ func groupByKey(operations History) [][]access {
 		accessesByKey[key] = make([]access, 0, count)
 	}
 	isEffective := findEffectiveWrites(operations)
+	isConfirmed := findConfirmedBases(operations)
 	for operation := range operations.All {
 		clockError := time.Duration(operation.ClockErrorMicroseconds) * time.Microsecond
 		next := access{
@@ -131,7 +132,9 @@ func groupByKey(operations History) [][]access {
 		}
 		// A write that takes effect has read the value that it found. One that never does
 		// may have found the value of another such write, and has shown it to nobody.
-		if operation.IsConditional && (operation.Outcome != Unknown || isEffective[keyedValue{operation.Key, operation.Value}]) {
+		hasRead := operation.Outcome != Unknown ||
+			isEffective[keyedValue{operation.Key, operation.Value}] || isConfirmed[keyedValue{operation.Key, operation.Found}]
+		if operation.IsConditional && hasRead {
 			accessesByKey[operation.Key] = append(accessesByKey[operation.Key], access{
 				start: next.start, end: next.end, value: operation.Found, isConflict: operation.IsConflict, expected: operation.Expected,
 			})

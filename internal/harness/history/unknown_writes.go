@@ -33,3 +33,24 @@ func findEffectiveWrites(operations History) map[keyedValue]bool {
 	}
 	return isEffective
 }
+
+// findConfirmedBases reports, for each value that a conditional write with an unknown outcome has found, whether
+// a successful call has written or returned it. Such a value must not be stale, even if that write never takes effect.
+func findConfirmedBases(operations History) map[keyedValue]bool {
+	isConfirmed := map[keyedValue]bool{}
+	for operation := range operations.All {
+		if operation.IsConditional && operation.Outcome == Unknown {
+			isConfirmed[keyedValue{operation.Key, operation.Found}] = operation.Found == Absent
+		}
+	}
+	if len(isConfirmed) == 0 {
+		return isConfirmed
+	}
+	for operation := range operations.All {
+		value := keyedValue{operation.Key, operation.Value}
+		if _, isBase := isConfirmed[value]; isBase && operation.Outcome == Succeeded && !operation.IsConflict {
+			isConfirmed[value] = true
+		}
+	}
+	return isConfirmed
+}

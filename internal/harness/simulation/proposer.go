@@ -146,8 +146,11 @@ func (c *proposerCall) cancel(cause error) {
 func selectProtocol[Result any](h *host, writeWithoutBallots, writeInBallots func() (Result, error)) (Result, error) {
 	if !h.store.Map().UsesBallots() {
 		result, err := writeWithoutBallots()
-		if !errors.Is(err, register.ErrProtocolChanged) || !errors.Is(err, register.ErrUnavailable) {
+		if !errors.Is(err, register.ErrProtocolChanged) || !h.sim.adminStore.Map().UsesBallots() {
 			return result, err
+		}
+		if !errors.Is(err, register.ErrUnavailable) {
+			return result, fmt.Errorf("%w: %w", err, errExplained)
 		}
 	}
 	return writeInBallots()

@@ -199,6 +199,11 @@ func TestSettleWritesNothingUnlessAWriteQuorumEnforcesTheSuspension(t *testing.T
 	err := s.waitForCommand(s.startSettle(chooseLowest, s.record.id))
 	s.require(err != nil && strings.Contains(err.Error(), "did not confirm the suspension"), "settle returned %v", err)
 	s.require(s.counts[CountSettled] == 0, "settle wrote a record whose suspension no write quorum has confirmed")
+
+	// Without a write quorum the command cannot end its suspension either, so its repetition must.
+	s.interceptMessage = func(message) {}
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.require(s.counts[CountSettled] > 0 && !s.isSuspended(), "the repeated settle wrote nothing or left the suspension")
 }
 
 func TestSettleEndsOnlyItsOwnSuspension(t *testing.T) {
