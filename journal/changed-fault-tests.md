@@ -295,6 +295,86 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | c7a2290, ad51837, 8d300b8 | Mutations follow the code, and two expected failures became passing tests. | As strict (bulk17) |
 | fb5591d, 20dc01f | A test of `settle` gains an assertion. Half of a test became an expected failure when the fix of import14-1 was undone. | Stricter, and **weaker** in that half (bulk18) |
 
+## Changes since release 0.4.0
+
+A model-run reviewer, which had written none of the changes, compared the test names of 26edd99 with the present ones. It read the changed lines of every test function that remains,
+and those of the checkers. No existing scenario file changed. For the deleted tests of identity, it read the author's mapping to their successors, the successors' runner and the histories of confirmations,
+but not each deleted test. Every restored check passes, so none had hidden a bug. Nobody else has checked the restorations, which only add or narrow checks.
+
+### Checkers
+
+| Checker | Change | Verdict |
+|---|---|---|
+| History: a conditional write of unknown outcome (ce94f3f) | Its base counted as a read only if the write took effect. | **Too wide. Narrowed.** Ballots need that only for a base that never took effect. A base that a successful call has written or returned, or the absence, must again not be stale. A run with ballots, random faults and 76 unknown outcomes in 8,130 operations passes. The read may still end late, because such a base need not be stable yet. |
+| Simulator: `ErrProtocolChanged` (51dc238) | It excused any conditional write or patch. | **Too wide. Narrowed** to a call of the old protocol after the activation. 300 seeds that activate ballots pass. |
+| Simulator: histories and `requireRead` compare ETags | An empty ballot changes the version, but not its ETag. | As strict. An ETag has the value's digest, and stale reads are still judged by whole versions. |
+| Simulator: deleted auxiliary registers | They are exempt from the checks of stale reads and exclusions. | Accepted. The exemption needs the map that deletes them, and never covers a record. |
+| Simulator: `checkGap` and `checkDescent` skip a lost version | The invariants are new. | Accepted. They use the existing rule for writes that no correct server holds, and the history is still checked. |
+| Simulator: `hasEnoughSources` also needs sources of terms | The administrator may run `recover` in more states. | **Weaker for progress**, and required: without terms a server gets no floor. |
+| Simulator: an import of 0.1.0 that an effective edit expected counts as written | A base can take effect without a read. | As strict. It adds a write that was made, and only for counter 0. |
+| Simulator: repeated requests and `ErrEntryEvicted` | The checks are new. Any eviction or generation of the record excuses the error, and a second effect of a request without one ETag. | **Wider than the manual, and left.** The manual excuses only the eviction of that request's entry. `checkDescent` covers each entry above the horizon within a generation. Across `settle` and `recover`, only scripts check request IDs. |
+| The harness's crashing writer, and its "expected absent" | They use the product's Prepare, and the condition of `If-None-Match: *`. | As strict |
+| 776 mutations that no seed caught | [Retired](retired-mutations.md), with their tests kept | **Weaker, by decision.** Nothing shows any longer that each of those tests fails without its rule. |
+| The race detector in CI | The tests of the audit log and of the gateway's limits had moved to packages that it omitted. | **Weaker. Restored** |
+
+### Writes, repair and access
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestSettleWritesNothingUnlessAWriteQuorumEnforcesTheSuspension` | Its member withholds the map, and nothing required the suspension to end. | **Weaker. Restored** as far as possible. Without a quorum the failed command cannot end the suspension, so its repetition must. |
+| `TestRollingUpgradeIsLinearizable` (0316527) | One record may have its old value or its interrupted proposal. | Accepted. The old expectation was wrong, because agents complete such a write. No third value passes, and the old one must not return. |
+| `TestStaleVersionMatchesNothingAfterRecover` (f00281d) | An HTTP write may get 504 instead of 412 after the recovery. | Accepted. The write now has an ID, and the recovery may have lost a copy of it. Reads, the Go client and the commands must still get a conflict, and the value and version must be unchanged. |
+| `TestCrashedWriterWithoutATicketDelaysOthersBriefly` | It allows 150 ms, and its predecessor allowed 100 ms. | **Weaker**, and required: a turn is protected for 100 ms. |
+| Tests of servers without inspections or suspensions, and of staged revocation lists; the legacy servers of a third of the seeds (ecd3155) | Deleted with the code for programs before 0.4.0 | Accepted. Their counterparts with current servers remain. **The agent's wait of 2.2 s has lost its mutation.** |
+| The durability tests of two releases | They run against 0.4.0. | As strict. The data of all four releases is still opened. |
+| Three seeds of `TestKnownFailingSeeds` (abaf4ff) | They no longer reproduce. | Accepted. simulator-38 and simulator-39 each keep a scripted expected failure. |
+| `TestRepeatedRefillsOfOneServerArePaced` | Replaced by tests with a busy and an idle agent | Accepted. [The rule](refill-priority.md) changed. |
+| Tests of cutoffs and readmission | Replaced or reversed | Stricter: a revocation covers certificates of any date. |
+| `TestRestartedServerRefusesARevokedAgent` | An ordinary test, under ballots | Stricter. **The bug remains until the activation, and that case has no expected failure.** |
+| Tests that recreate a deleted record | They pass its version, and the zero version must conflict. | Stricter |
+| `TestRepairScriptsPassWithBallots` | It repeats 196 scripts with ballots. | No script is weaker. **Thirteen scripts, and those that pause at the old proposer's steps, run only without ballots.** They need successors before that proposer is deleted. |
+
+### Gateway and audit log
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAuditLogUnderRandomFaults` | It no longer checked that the entry of a write's outcome is synced before the response. | **Weaker. Restored**, with the same seeds. It now also checks that after a rename. |
+| `TestBlockedAuditDiskBoundsTheValuesOfWaitingReads`, `TestLargeRequestsQueueAndSucceed` | Each took its bound from the code under test, so any limit passed. | **Weaker. The bounds are constants again**, of 181 and 197 MiB. They were 96 and 160 MiB, which [one shared limit](gateway-limits.md) rules out. The test of the total was an expected failure, and now passes. |
+| `TestEntityTagsCountTowardTheConnectionLimit` | 1,900 filling uploads instead of 2,900 | As strict. The limit is lower, and the test keeps its own charge for an ETag. |
+| The tests of the spool and of `copytruncate` | Deleted with both | Accepted. Their successors cover kills, archiving and 0.4.0's spool. A truncation of the open segment is now only reported. |
+| `TestRetainedEntriesUseFreedSpaceOnce` | It counts entries instead of writes. | As strict. Each entry must be stored exactly once. |
+| `TestSlowUploadsDoNotDelayALargeWrite` | It passes with its former 24 uploads. | As strict. KB29 stays open for more of them. |
+| `TestHotRecordAcceptsEveryPutWithARequestID` | Its mock store batches. | Accepted, because `TestPlainWriterDoesNotStarveABurstOfPuts` uses a real cluster. |
+| `TestCheckHealth`, and two tests of readiness | They expect read quorums. | Accepted. Both sides of the new threshold are checked. |
+| The tests of overload, eviction and memory waits | They exhaust a class instead of a budget. | As strict |
+| The expected failures of writes without an ID | Replaced by `TestWriteWithoutARequestIDIsRefused` | Accepted. The request is ambiguous, and is refused. |
+
+### Import and backup
+
+| Test | Change | Verdict |
+|---|---|---|
+| About 100 scripted tests of disputes and withheld resources, with five expected failures | Replaced by the histories in `testdata/bindings` | Accepted. Each history requires the exact conflicts and an exact dry run, and runs again with a kill at every write. Several cases now need a confirmation, which is the safer result. |
+| `TestConfirmationRespectsKeepStored`, `TestEditedMedicationOfAnUndoneConfirmationIsAConflict` | No successor | Accepted. Import no longer keeps a resource for a later release. |
+| The tests that replace a value which is no Bundle, and undo that | Replaced by `TestNoResolutionReplacesAValueThatIsNoBundle` | Stricter: the value is never replaced. |
+| The operator's model | It predicts bindings. It skips the overlapping backup while an unbound chart has a client's Patient. | As strict on the final charts, but **slightly narrower** for restores |
+| `killAfterWrites` | Its import has one worker. | **Slightly narrower, and left.** Each kill is now reproducible. `TestKilledImportsBesideEditsLoseNothing` is unchanged. |
+| `TestByzantineServersChangeNoCountOrBackup` | It no longer verified the backup's file. | **Weaker. Restored** |
+| The helpers allow a gap between exports | Tests of other rules would be refused. | As strict. `coverage_test.go` tests the refusal. |
+| The expected failures of KB13 and KB14, and half of `TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload` | The same inputs must be refused. | Accepted. The inputs are ambiguous. |
+
+### The testers' scripts
+
+These scripts are not in the repository. Copies of them were adapted to the fixes.
+
+| Script | Change | Verdict |
+|---|---|---|
+| Most scripts of import and of the gateway | They pass `--allow-gap` or `--since`, send a request ID, or match the new reasons. | Required. Unadapted scripts can pass only because their second import is refused. |
+| `readme-record-blocks-import` | Not adapted | **It could not fail**, because it searched for the reason `not-a-bundle`. The reviewer's copy requires the added entry. |
+| `removed-site-keeps-access`, `restart-repeats-rotated-audit-entries` | The write must be refused, and the log must have exactly 100 entries. | Stricter |
+| `expired-https-certificate-is-ready` | The caller also trusts the first certificate. | As strict. An expired certificate still fails its handshake. |
+| Four scripts of restores, and two of identity | They follow the suspension, the confirmation and the refusal to replace a value. | Accepted. Their final checks are unchanged. |
+| Import's fuzzer | It exempts the charts of a blocked patient, in about 15% of its checks, and that patient's missing entries. | **Weaker, and left.** It does not require that a blocked chart stays unchanged. The operator's model does, but not through the commands. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
