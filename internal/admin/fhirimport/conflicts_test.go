@@ -257,7 +257,7 @@ func TestPatientMergeIsAConflictUntilItIsAccepted(t *testing.T) {
 }
 
 func TestTwoPeopleUnderOneIDAreAConflict(t *testing.T) {
-	const format = `{"resourceType":"Patient","id":"%d","name":[{"family":%q}],"birthDate":%q}`
+	const format = `{"resourceType":"Patient","id":"%d","name":[{"family":%q,"given":["G"]}],"birthDate":%q}`
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "A", "1950-01-01")))
 	c.checkConflicts(c.addPatientMap(c.newImport("east", fmt.Sprintf(format, 7, "A.", "1950-01-01")), "7,0"))

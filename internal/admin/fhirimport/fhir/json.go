@@ -66,8 +66,10 @@ func (o object) getValue(name string) jsontext.Value {
 }
 
 // getString returns "" if the member is absent or is not a string.
-func (o object) getString(name string) string {
-	value := o.getValue(name)
+func (o object) getString(name string) string { return decodeString(o.getValue(name)) }
+
+// decodeString returns "" unless value is a string.
+func decodeString(value jsontext.Value) string {
 	if value.Kind() != '"' {
 		return ""
 	}

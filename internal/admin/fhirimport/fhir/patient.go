@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -8,32 +9,34 @@ import (
 
 // Demographics are the members of a Patient that identify its person.
 type Demographics struct {
-	Names     []HumanName
-	BirthDate string
+	Names      []HumanName
+	BirthDate  string
+	BirthOrder int // multipleBirthInteger, or 0
 }
 
 // HumanName is an element of Patient.name. Given is its first given name.
 type HumanName struct {
-	Use    string
-	Text   string
-	Family string
-	Given  string
+	Use         string
+	Text        string
+	Family      string
+	Given       string
+	SecondGiven string
 }
 
 // ParseDemographics requires valid JSON. A member of another type than FHIR specifies counts as absent.
 func ParseDemographics(patient []byte) Demographics {
 	members := splitObject(patient)
 	demographics := Demographics{BirthDate: members.getString("birthDate")}
+	demographics.BirthOrder, _ = strconv.Atoi(string(members.getValue("multipleBirthInteger")))
 	for _, element := range splitArray(members.getValue("name")) {
 		name := splitObject(element)
-		if given := splitArray(name.getValue("given")); len(given) > 0 {
-			name.setValue("given", given[0])
-		}
+		given := append(splitArray(name.getValue("given")), nil, nil) // an absent name decodes as ""
 		demographics.Names = append(demographics.Names, HumanName{
-			Use:    name.getString("use"),
-			Text:   name.getString("text"),
-			Family: name.getString("family"),
-			Given:  name.getString("given"),
+			Use:         name.getString("use"),
+			Text:        name.getString("text"),
+			Family:      name.getString("family"),
+			Given:       decodeString(given[0]),
+			SecondGiven: decodeString(given[1]),
 		})
 	}
 	return demographics

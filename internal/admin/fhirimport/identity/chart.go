@@ -236,7 +236,7 @@ func describePerson(person *Person) string {
 	if person == nil {
 		return "none"
 	}
-	return fmt.Sprint(person.NameHashes, person.BirthDateHash)
+	return fmt.Sprint(person.NameHashes, person.BirthDateHash, person.SecondInitialHashes, person.SecondNameHashes, person.BirthOrder)
 }
 
 // recordListedPersons makes the persons of record the chart's, if it has none. A client that then changes the

@@ -18,6 +18,13 @@ import (
 type Person struct {
 	NameHashes    []uint64 // sorted
 	BirthDateHash uint64   // 0 if the birth date is unknown
+	// HasOnlyFamilyNames means that NameHashes cannot tell relatives apart, so they can contradict but not match.
+	HasOnlyFamilyNames bool
+
+	// The following tell twins with one first given name apart. They count only if both persons have them.
+	SecondInitialHashes []uint64 // of the second given names; sorted
+	SecondNameHashes    []uint64 // of those that are more than an initial; sorted
+	BirthOrder          int      // in a multiple birth, or 0
 }
 
 // maxNameCount bounds Person.NameHashes.
@@ -47,7 +54,7 @@ var placeholderNames = []string{
 // ParsePerson returns the Person of a Patient resource, which must be valid JSON.
 func ParsePerson(patient []byte) Person {
 	demographics := fhir.ParseDemographics(patient)
-	var person Person
+	person := Person{BirthOrder: demographics.BirthOrder}
 	if date := demographics.BirthDate; date >= minBirthDate && date < maxBirthDate && date != unixEpochDate {
 		person.BirthDateHash = xxh3.HashString(date)
 	}
@@ -56,10 +63,26 @@ func ParsePerson(patient []byte) Person {
 	hasFullName := slices.ContainsFunc(demographics.Names, func(name fhir.HumanName) bool { return !isPartial(name) })
 	for _, name := range demographics.Names {
 		if letters := normalizeName(name); letters != "" && (!hasFullName || !isPartial(name)) {
-			person.NameHashes = append(person.NameHashes, xxh3.HashString(letters))
+			person = person.addEvidence(describeName(name, letters))
 		}
 	}
-	return Person{}.addEvidence(person)
+	return person
+}
+
+// describeName returns the evidence of one name, whose result of normalizeName is letters.
+func describeName(name fhir.HumanName, letters string) Person {
+	person := Person{
+		NameHashes:         []uint64{xxh3.HashString(letters)},
+		HasOnlyFamilyNames: name.Text == "" && name.Given == "",
+	}
+	second := []rune(strings.Join(splitWords(name.SecondGiven), ""))
+	if len(second) > 0 {
+		person.SecondInitialHashes = []uint64{xxh3.HashString(string(second[0]))}
+	}
+	if len(second) > 1 {
+		person.SecondNameHashes = []uint64{xxh3.HashString(string(second))}
+	}
+	return person
 }
 
 // normalizeName returns the letters of the first given name and the family name, or "" for a placeholder.
@@ -69,6 +92,18 @@ func normalizeName(name fhir.HumanName) string {
 		family, given, _ := strings.Cut(name.Text, ",")
 		text = given + " " + family
 	}
+	words := splitWords(text)
+	letters := strings.Join(words, "")
+	hasPlaceholder := slices.ContainsFunc(words, func(word string) bool { return slices.Contains(placeholderWords, word) })
+	isProvisional := name.Use == "temp" || name.Use == "anonymous"
+	if hasPlaceholder || isProvisional || slices.Contains(placeholderNames, letters) {
+		return ""
+	}
+	return letters
+}
+
+// splitWords returns the words of text without letter case, accents and punctuation.
+func splitWords(text string) []string {
 	// This range has the accents of the Latin, Greek and Cyrillic scripts. In other scripts, marks distinguish names.
 	const firstAccent, lastAccent = '\u0300', '\u036f'
 	text = strings.Map(func(character rune) rune {
@@ -80,14 +115,7 @@ func normalizeName(name fhir.HumanName) string {
 		}
 		return ' '
 	}, cases.Fold().String(norm.NFKD.String(text)))
-	words := strings.Fields(text)
-	letters := strings.Join(words, "")
-	hasPlaceholder := slices.ContainsFunc(words, func(word string) bool { return slices.Contains(placeholderWords, word) })
-	isProvisional := name.Use == "temp" || name.Use == "anonymous"
-	if hasPlaceholder || isProvisional || slices.Contains(placeholderNames, letters) {
-		return ""
-	}
-	return letters
+	return strings.Fields(text)
 }
 
 func (p Person) isZero() bool { return len(p.NameHashes) == 0 && p.BirthDateHash == 0 }
@@ -100,20 +128,36 @@ func (p Person) sharesBirthDate(other Person) bool {
 	return p.BirthDateHash != 0 && p.BirthDateHash == other.BirthDateHash
 }
 
-// Matches reports whether p and other have both the birth date and a name in common.
-func (p Person) Matches(other Person) bool { return p.sharesBirthDate(other) && p.sharesName(other) }
+// Matches reports whether p and other have both the birth date and a name in common, and cannot be told apart as twins.
+func (p Person) Matches(other Person) bool {
+	mayBeRelative := p.HasOnlyFamilyNames || other.HasOnlyFamilyNames || p.differsAsTwin(other)
+	return p.sharesBirthDate(other) && p.sharesName(other) && !mayBeRelative
+}
+
+// differsAsTwin reports whether p and other have different second given names or birth orders.
+func (p Person) differsAsTwin(other Person) bool {
+	haveBirthOrders := p.BirthOrder != 0 && other.BirthOrder != 0
+	haveOtherNames := areDisjoint(p.SecondInitialHashes, other.SecondInitialHashes) ||
+		areDisjoint(p.SecondNameHashes, other.SecondNameHashes)
+	return haveOtherNames || (haveBirthOrders && p.BirthOrder != other.BirthOrder)
+}
+
+// areDisjoint reports whether a and b both have elements, and none in common.
+func areDisjoint(a, b []uint64) bool {
+	return len(a) > 0 && len(b) > 0 && !slices.ContainsFunc(a, func(hash uint64) bool { return slices.Contains(b, hash) })
+}
 
 // matchesOrEquals is Matches, except that equal evidence suffices however incomplete it is.
 func (p Person) matchesOrEquals(other Person) bool {
-	return p.Matches(other) || (p.BirthDateHash == other.BirthDateHash && slices.Equal(p.NameHashes, other.NameHashes))
+	isEqual := p.BirthDateHash == other.BirthDateHash && slices.Equal(p.NameHashes, other.NameHashes)
+	return p.Matches(other) || (isEqual && !p.differsAsTwin(other))
 }
 
-// Contradicts reports whether p and other have different birth dates, or have names but none in common.
+// Contradicts reports whether p and other have different birth dates, have names but none in common, or differ as twins.
 // With incomplete evidence, two persons can neither match nor contradict each other.
 func (p Person) Contradicts(other Person) bool {
 	haveBirthDates := p.BirthDateHash != 0 && other.BirthDateHash != 0
-	haveNames := len(p.NameHashes) > 0 && len(other.NameHashes) > 0
-	return (haveBirthDates && !p.sharesBirthDate(other)) || (haveNames && !p.sharesName(other))
+	return (haveBirthDates && !p.sharesBirthDate(other)) || areDisjoint(p.NameHashes, other.NameHashes) || p.differsAsTwin(other)
 }
 
 // IsUnrelated reports whether p contradicts other, and shares nothing with it.
@@ -123,9 +167,19 @@ func (p Person) IsUnrelated(other Person) bool {
 
 // addEvidence returns p with the names and the birth date of other, which must not contradict it.
 func (p Person) addEvidence(other Person) Person {
-	hashes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.NameHashes, other.NameHashes))))
+	hasFullName := func(person Person) bool { return len(person.NameHashes) > 0 && !person.HasOnlyFamilyNames }
+	nameHashes := mergeHashes(p.NameHashes, other.NameHashes)
 	return Person{
-		NameHashes:    hashes[:min(len(hashes), maxNameCount)],
-		BirthDateHash: cmp.Or(p.BirthDateHash, other.BirthDateHash),
+		NameHashes:          nameHashes,
+		BirthDateHash:       cmp.Or(p.BirthDateHash, other.BirthDateHash),
+		HasOnlyFamilyNames:  len(nameHashes) > 0 && !hasFullName(p) && !hasFullName(other),
+		SecondInitialHashes: mergeHashes(p.SecondInitialHashes, other.SecondInitialHashes),
+		SecondNameHashes:    mergeHashes(p.SecondNameHashes, other.SecondNameHashes),
+		BirthOrder:          cmp.Or(p.BirthOrder, other.BirthOrder),
 	}
+}
+
+func mergeHashes(a, b []uint64) []uint64 {
+	hashes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	return hashes[:min(len(hashes), maxNameCount)]
 }

@@ -14,6 +14,7 @@ func TestSpellingsOfOneNameMatch(t *testing.T) {
 	for _, names := range []string{
 		`{"family":"GROSS ONEIL","given":["JOSE"],"prefix":["Mr"]}`,
 		`{"text":"Jose\u0301 Groß-O’Neil"}`,
+		`{"family":"Gross-O'Neil","given":["Jose","L."]}`,
 		`{"text":"Gross-O'Neil, José"}`,
 		`{"family":"Smith","given":["José"]},{"use":"old","family":"Groß-O'Neil","given":["José"]}`,
 	} {
@@ -29,12 +30,34 @@ func TestDifferentPersonsContradictEachOther(t *testing.T) {
 		{`{"text":"Ann Lee"}`, "1980-05-06", `{"text":"Amy Lee"}`, "1980-05-06"},
 		{`{"text":"Ann Lee"},{"family":"Kim"}`, "1980-05-06", `{"text":"Amy Cho"},{"family":"Kim"}`, "1980-05-06"},
 		{`{"text":"रमा"}`, "1980-05-06", `{"text":"राम"}`, "1980-05-06"},
+		{`{"family":"Lee","given":["Maria","Luisa"]}`, "1980-05-06", `{"family":"Lee","given":["Maria","Lucia"]}`, "1980-05-06"},
+		{`{"family":"Lee","given":["Twin","A"]}`, "2026-05-06", `{"family":"Lee","given":["Twin","B"]}`, "2026-05-06"},
+		{`{"family":"Lee"}`, "1980-05-06", `{"family":"Kim"}`, "1980-05-06"},
 		{`{"text":"王伟"}`, "1980-05-06", `{"text":"王芳"}`, "1980-05-06"},
 	} {
 		first, second := parseNames(pair[0], pair[1]), parseNames(pair[2], pair[3])
 		if first.Matches(second) || !first.Contradicts(second) {
 			t.Errorf("%q do not contradict each other, expected two persons", pair)
 		}
+	}
+}
+
+func TestBirthOrderTellsTwinsApart(t *testing.T) {
+	parseTwin := func(member string) Person {
+		return ParsePerson([]byte(`{"name":[{"text":"Twin Lee"}],"birthDate":"2026-05-06",` + member + "}"))
+	}
+	first, second := parseTwin(`"multipleBirthInteger":1`), parseTwin(`"multipleBirthInteger":2`)
+	if first.matchesOrEquals(second) || !first.Contradicts(second) {
+		t.Error("the birth orders 1 and 2 do not contradict each other, expected two persons")
+	}
+	if !first.Matches(parseTwin(`"multipleBirthBoolean":true`)) {
+		t.Error("a Patient without a birth order does not match, expected the same person")
+	}
+}
+
+func TestFamilyNameAloneProvesNoMatch(t *testing.T) {
+	if person := parseNames(`{"family":"Lee"}`, "2026-05-06"); person.Matches(person) || person.Contradicts(person) {
+		t.Error("a family name and a birth date decide the identity, expected that twins share both")
 	}
 }
 
@@ -61,7 +84,7 @@ func TestPlaceholdersNeitherMatchNorContradict(t *testing.T) {
 
 // Bindings store the hashes, so another normalization would block every patient.
 func TestHashesOfAPersonAreStable(t *testing.T) {
-	const expected = "[4003666322121564578] 16375662854518300489"
+	const expected = "[4003666322121564578] 16375662854518300489 [] [] 0"
 	if actual := describePerson(new(parseNames(`{"family":"Groß","given":["José"]}`, "1980-05-06"))); actual != expected {
 		t.Errorf("the hashes are %s, expected %s", actual, expected)
 	}

@@ -71,8 +71,12 @@ type gap struct {
 }
 
 type describedPerson struct {
-	NameHashes    []uint64
-	BirthDateHash uint64
+	NameHashes          []uint64
+	BirthDateHash       uint64
+	HasOnlyFamilyNames  bool
+	SecondInitialHashes []uint64
+	SecondNameHashes    []uint64
+	BirthOrder          int
 }
 
 // optionalPerson has at most one element. Unlike a pointer, it tells a zero value from none in every gob stream.
