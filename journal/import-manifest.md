@@ -40,7 +40,10 @@ But every export also has a manifest, which has the missing facts. Where it does
 ## Costs and limits
 
 A scheduled import of incremental files fails after the upgrade until it passes the manifest or `--since`. A source's state from an earlier
-release has no periods, so its first incremental export is compared with the latest time of its past exports.
+release has no periods, so its first import derives them from the times of its past exports, for each type of which it has entries.
+
+A model-run tester found two holes in the first version. That version used the past exports only as a fallback while no period was stored, so a dated correction
+or a complete export of one type hid a skipped export. And an export of one `Group`, or with a `_typeFilter`, counted for the whole source. Each period now has a hash of its selection.
 
 A file of an incremental export that has neither a count nor gzip can still lose whole lines unnoticed. FHIR makes counts optional, and the input
 has no other evidence. Such a loss removes no entry, and the next complete export supplies the change.

@@ -36,6 +36,9 @@ An absent list becomes an empty Bundle, because a patch of a tombstone would ans
 A merge sets and clears the mark in its own write. A list that is too large has no such write, so import marks it afterwards with a write that changes no base.
 The ledger has the conflict by then, so the next import marks the list if this one is interrupted.
 
+The first version let an `out-of-date` conflict only keep an existing mark. A model-run tester showed that the undo of the completing import then left the list unmarked,
+as was a list that release 0.4.0 had left partial. Any such conflict about a resource that the list lacks now sets the mark.
+
 `--keep-stored` does not clear the mark of a list that is too large: an operator can accept the conflict, but the list still lacks prescriptions.
 It does clear the mark for a redacted resource, because the source withholds that on purpose and no later export would end the conflict.
 

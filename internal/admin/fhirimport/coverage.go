@@ -17,7 +17,8 @@ import (
 
 // period is a span of the source's clock, in Unix microseconds. Since is 0 for all changes up to Until.
 type period struct {
-	Since, Until int64
+	Since, Until  int64
+	SelectionHash uint64 // of the export that ends at Until (see fhir.Request.HashSelection), or 0 if that is unknown
 }
 
 // coverage has, by resource type, the sorted and disjoint periods whose changes were imported.
@@ -36,10 +37,13 @@ func mergeCoverage(parts ...coverage) coverage {
 }
 
 func mergePeriods(periods []period) (merged []period) {
-	slices.SortFunc(periods, func(a, b period) int { return cmp.Compare(a.Since, b.Since) })
+	slices.SortStableFunc(periods, func(a, b period) int { return cmp.Compare(a.Since, b.Since) })
 	for _, next := range periods {
 		if last := len(merged) - 1; last >= 0 && next.Since <= merged[last].Until {
-			merged[last].Until = max(merged[last].Until, next.Until)
+			if next.Until >= merged[last].Until {
+				next.Since = merged[last].Since
+				merged[last] = next
+			}
 		} else {
 			merged = append(merged, next)
 		}
@@ -53,6 +57,38 @@ func (c coverage) findEnd(resourceType string) int64 {
 		return periods[0].Until
 	}
 	return 0
+}
+
+// findSelection returns the SelectionHash of the last export of resourceType, or 0.
+func (c coverage) findSelection(resourceType string) uint64 {
+	if periods := c[resourceType]; len(periods) > 0 {
+		return periods[len(periods)-1].SelectionHash
+	}
+	return 0
+}
+
+// deriveCoverage gives a state of an earlier format its coverage. That format has the times of the exports but
+// not their types, so each export counts for every type with a positive count in entryCounts.
+func (s *sourceState) deriveCoverage(entryCounts map[string]int64) {
+	if len(s.Coverage) > 0 || slices.ContainsFunc(s.Runs, func(r run) bool { return len(r.Coverage) > 0 }) {
+		return
+	}
+	for _, past := range s.PastExports {
+		derived := coverage{}
+		for resourceType, entryCount := range entryCounts {
+			if entryCount > 0 && fhir.MayBeListed(resourceType) {
+				derived[resourceType] = []period{{}}
+				if !past.Export.IsMisdated() {
+					derived[resourceType][0].Until = past.Export.Time
+				}
+			}
+		}
+		if s.findRun(past.RunNumber) != nil {
+			s.addCoverage(past.RunNumber, derived)
+		} else {
+			s.Coverage = mergeCoverage(s.Coverage, derived)
+		}
+	}
 }
 
 // getCoverage returns s.Coverage after runs.
@@ -102,12 +138,20 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 	if export.Time != 0 {
 		covered.Until = export.Time // a resource may have been updated while the export ran
 	}
-	if !r.options.Until.IsZero() {
-		covered.Until = min(covered.Until, r.options.Until.UnixMicro())
+	if request := r.options.Request; request != nil && !request.Until.IsZero() {
+		covered.Until = min(covered.Until, request.Until.UnixMicro())
 	}
 	imported := r.state.getCoverage(r.state.Runs)
 	added := coverage{}
 	for _, resourceType := range r.listCoveredTypes(imported) {
+		previousHash := imported.findSelection(resourceType)
+		covered.SelectionHash = previousHash
+		if r.options.Request != nil {
+			covered.SelectionHash = r.options.Request.HashSelection(resourceType)
+		}
+		if previousHash != 0 && covered.SelectionHash != previousHash && !r.plan.Options.IsComplete {
+			continue // the export lacks the changes of the other resources
+		}
 		added[resourceType] = []period{covered}
 		// If checkCoverage has accepted the first period of a type, or an operator a gap, no earlier change is due.
 		if hasSince && !r.options.AllowsGap && imported[resourceType] != nil {
@@ -129,14 +173,8 @@ func (r *importRun) checkCoverage(export order.Export) error {
 			"--since with its _since parameter, --complete if it had none, or --allow-gap for files outside the regular exports")
 	}
 	imported := r.state.getCoverage(r.state.Runs)
-	if len(imported) == 0 { // earlier formats have the times of the exports, but not their types
-		var end int64
-		for _, past := range r.state.PastExports {
-			if !past.Export.IsMisdated() {
-				end = max(end, past.Export.Time)
-			}
-		}
-		return r.checkSince("the source", end)
+	if len(imported) == 0 {
+		return r.checkSince("the source", 0)
 	}
 	for _, resourceType := range r.listCoveredTypes(imported) {
 		// Earlier exports of all types have no file for a type whose first resource is new.
@@ -145,6 +183,23 @@ func (r *importRun) checkCoverage(export order.Export) error {
 		}
 		if err := r.checkSince(resourceType, imported.findEnd(resourceType)); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkSelection refuses a manifest that selects other resources than the source's earlier exports. As an incremental
+// export it would hide a skipped one, and as a complete one it would remove the resources that it does not select.
+func (r *importRun) checkSelection() error {
+	if r.options.Request == nil || r.options.AllowsGap {
+		return nil
+	}
+	imported := r.state.getCoverage(r.state.Runs)
+	for _, resourceType := range r.listCoveredTypes(imported) {
+		expected := cmp.Or(imported.findSelection(resourceType), fhir.Request{}.HashSelection(resourceType))
+		if imported[resourceType] != nil && r.options.Request.HashSelection(resourceType) != expected {
+			return fmt.Errorf("the export's Group or _typeFilter for %s is not known to be that of the earlier exports, "+
+				"so no list was written; use another --source, or pass --allow-gap if that is intended", resourceType)
 		}
 	}
 	return nil

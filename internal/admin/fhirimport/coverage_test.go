@@ -108,3 +108,32 @@ func TestSourceOfAnEarlierFormatContinuesAfterItsLastExport(t *testing.T) {
 		c.checkConflicts(next)
 	}
 }
+
+func TestCorrectionAfterAnUpgradeClosesNoGap(t *testing.T) {
+	c := newUpgradedCluster(t, openReleasedBackup(t, "format-2/records.backup", "format-2/secrets.toml"))
+	correction := c.newImport("north", formatAllergy("new", 2, "fish"))
+	correction.ExportedAt = getDay(5)
+	c.checkConflicts(correction, merge.ReasonBothChanged)
+	c.checkRefusal(c.newIncrement(4, 6, formatAllergy("newer", 2, "egg")), "end at 2026-01-03")
+}
+
+func TestExportOfAnotherSelectionClosesNoGap(t *testing.T) {
+	c := newMemoryCluster(t)
+	const filter = "&_typeFilter=AllergyIntolerance%3Fcategory%3Dfood"
+	egg := formatAllergy("b", 0, "egg")
+	c.checkConflicts(c.newManifestImport(getDay(1), "", formatAllergy("a", 0, "latex"), egg))
+	filtered := c.newManifestImport(getDay(2), "_since=2026-01-01T00:00:00Z"+filter, egg)
+	c.checkRefusal(filtered, "Group or _typeFilter")
+	filtered.AllowsGap = true
+	c.checkConflicts(filtered)
+	c.checkRefusal(c.newManifestImport(getDay(3), "_since=2026-01-02T00:00:00Z"), "end at 2026-01-01")
+
+	// A complete export can change the source's selection.
+	complete := c.newManifestImport(getDay(4), filter, egg)
+	complete.MaxRemovals = new(int64(1))
+	c.checkRefusal(complete, "Group or _typeFilter")
+	complete.AllowsGap = true
+	c.checkConflicts(complete)
+	c.checkConflicts(c.newManifestImport(getDay(5), "_since=2026-01-04T00:00:00Z"+filter))
+	c.CheckLists("egg")
+}

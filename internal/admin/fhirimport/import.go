@@ -103,7 +103,8 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 	if err := r.planImport(ctx, &next); err != nil {
 		return r.result, err
 	}
-	refusal := errors.Join(r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals())
+	r.state.deriveCoverage(r.result.EntryCounts)
+	refusal := errors.Join(r.checkSelection(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals())
 	if refusal != nil {
 		refusal = RefusalError{refusal}
 	}
@@ -229,6 +230,7 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 	next.BaseURL, next.PreviousBaseURL = r.plan.Export.BaseURL, r.previousBaseURL
 	covered := r.getExportCoverage(next.Export)
 	err := r.updateSource(ctx, func(state *sourceState) error {
+		state.deriveCoverage(r.result.EntryCounts)
 		r.source.RunNumber = state.addRun(next, r.plan.Export, r.lastLoggedRun+1)
 		state.HasCheckedBindings = false
 		state.addCoverage(r.source.RunNumber, covered)

@@ -204,6 +204,24 @@ func TestUndoOfAnOversizedImportRemovesTheMark(t *testing.T) {
 	c.checkMark(formatKey(0), false)
 }
 
+func TestUndoOfTheImportThatCompletedAListMarksItAgain(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newOversizedImport(formatAllergy("a", 0, "latex")), causeTooLarge)
+	c.resolveAll(merge.KeepStored)
+	c.checkMark(formatKey(0), true)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")).markComplete())
+	c.checkMark(formatKey(0), false)
+	_, err := c.undoRun("north-3")
+	requireNoError(t, err)
+	c.CheckLists("")
+	c.checkMark(formatKey(0), true)
+}
+
+func TestSubsettedResourceWithoutItsSubjectIsRefused(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkRefusal(c.newImport("north", formatDispense(`,"status":"completed","meta":{"tag":[{"code":"SUBSETTED"}]}`)), "SUBSETTED")
+}
+
 func TestNoInterfaceServesAnIncompleteListAsAnOrdinaryOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

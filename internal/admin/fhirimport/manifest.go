@@ -28,7 +28,7 @@ func ApplyManifest(path string, input *plan.Options, options *ImportOptions) err
 	}
 	options.ExportedAt = manifest.TransactionTime
 	options.Since = cmp.Or(manifest.Request.Since, options.Since)
-	options.Until = manifest.Request.Until
+	options.Request = &manifest.Request
 	return nil
 }
 

@@ -4,21 +4,22 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
 // ImportOptions configure Import. The callbacks may be nil, and are called one at a time.
 type ImportOptions struct {
 	bulk.Options
-	Start            CommandStart // zero means the call of Import
-	ExportedAt       time.Time    // may be zero
-	Since            time.Time    // the export has the changes after this time; zero if that is unknown or the export is complete
-	Until            time.Time    // the export lacks the changes after this time; may be zero
-	AllowsGap        bool         // import the export although earlier changes of the source may be missing
-	HasPatientMap    bool         // the plan was loaded with a patient map
-	SharesPatientIDs bool         // the source's patient IDs are the cluster's
-	MaxRemovals      *int64       // nil means the default limits
-	IsDryRun         bool         // only read the cluster
+	Start            CommandStart  // zero means the call of Import
+	ExportedAt       time.Time     // may be zero
+	Since            time.Time     // the export has the changes after this time; zero if that is unknown or the export is complete
+	Request          *fhir.Request // of the manifest; nil without one
+	AllowsGap        bool          // import the export although earlier changes of the source may be missing
+	HasPatientMap    bool          // the plan was loaded with a patient map
+	SharesPatientIDs bool          // the source's patient IDs are the cluster's
+	MaxRemovals      *int64        // nil means the default limits
+	IsDryRun         bool          // only read the cluster
 	Resolutions      map[merge.Conflict]merge.Resolution
 
 	OnConflict    func(merge.Conflict) error // for each open conflict of the source, old or new

@@ -60,23 +60,24 @@ func TestInvalidManifestNamesTheCause(t *testing.T) {
 		"error/outcome": `{"resourceType":"OperationOutcome","issue":[{"severity":"error"}]}`,
 	}
 	for members, expected := range map[string]string{
-		`"output":[`:                               "expected the JSON body",
-		`"outputs":[]`:                             "output is missing",
-		`"output":[{"url":"b"}]`:                   "is missing; download",
-		`"output":[{}]`:                            "expected a file in the manifest's directory",
-		`"output":[{"url":"../a"}]`:                "expected a file in the manifest's directory",
-		`"output":[{"url":"twice"}]`:               "remove one",
-		`"output":[{"url":"empty"}]`:               "set its count in the manifest to 0",
-		`"output":[{"url":"a","count":2}]`:         "has 1 resources, and its count in the manifest is 2",
-		`"output":[{"url":"a","count":0}]`:         "its count in the manifest is 0",
-		`"output":[{"url":"a","type":"Goal"}]`:     `type in the manifest is "Goal"`,
-		`"output":[],"error":[{"url":"outcome"}]`:  "the export is partial",
-		`"output":[],"Deleted":[{"url":"b"}]`:      "deleted[0]",
-		`"output":[],"link":[{"relation":"next"}]`: "next page",
-		`"output":[],"request":"?_elements=id"`:    "_elements",
-		`"output":[],"request":"?patient=1"`:       "other patients",
-		`"output":[],"request":"?_type=patient"`:   `_type has "patient"`,
-		`"output":[],"request":"?_since=2026-01"`:  `_since is "2026-01"`,
+		`"output":[`:                                                    "expected the JSON body",
+		`"outputs":[]`:                                                  "output is missing",
+		`"output":[{"url":"b"}]`:                                        "is missing; download",
+		`"output":[{}]`:                                                 "expected a file in the manifest's directory",
+		`"output":[{"url":"../a"}]`:                                     "expected a file in the manifest's directory",
+		`"output":[{"url":"twice"}]`:                                    "remove one",
+		`"output":[{"url":"empty"}]`:                                    "set its count in the manifest to 0",
+		`"output":[{"url":"a","count":2}]`:                              "has 1 resources, and its count in the manifest is 2",
+		`"output":[{"url":"a","count":0}]`:                              "its count in the manifest is 0",
+		`"output":[{"url":"a","type":"Goal"}]`:                          `type in the manifest is "Goal"`,
+		`"output":[],"error":[{"url":"outcome"}]`:                       "the export is partial",
+		`"output":[],"Deleted":[{"url":"b"}]`:                           "deleted[0]",
+		`"output":[],"link":[{"relation":"next"}]`:                      "next page",
+		`"output":[],"request":"?_elements=id"`:                         "_elements",
+		`"output":[],"request":"https://ehr.example/Patient/1/$export"`: "other patients",
+		`"output":[],"request":"?patient=1"`:                            "other patients",
+		`"output":[],"request":"?_type=patient"`:                        `_type has "patient"`,
+		`"output":[],"request":"?_since=2026-01"`:                       `_since is "2026-01"`,
 		`"output":[{"url":"https://ehr.example/1/a"},{"url":"https://ehr.example/2/a"}]`: "may have replaced the other",
 		`"output":[]` + strings.Repeat(" ", maxManifestBytes):                            "more than 16777216 bytes",
 	} {
@@ -115,6 +116,21 @@ func TestRequestIsParsedWithOrWithoutEscapes(t *testing.T) {
 			request.Since.Equal(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
 		if err != nil || !isExpected {
 			t.Errorf("%s: request = %+v, error %v; expected two types since the start of 2026", query, request, err)
+		}
+	}
+}
+
+func TestSelectionDependsOnTheGroupAndTheTypesFilters(t *testing.T) {
+	for operation, isWhole := range map[string]bool{
+		"$export":                               true,
+		"Patient/$export":                       true,
+		"$export?_typeFilter=Flag?code=a,b":     true,
+		"Group/1/%24export":                     false,
+		"$export?_typeFilter=Flag?a=b,Goal?c=d": false,
+	} {
+		request, err := parseRequest("https://ehr.example/FHIR/R4/" + operation)
+		if actual := request.HashSelection("Goal") == (Request{}).HashSelection("Goal"); err != nil || actual != isWhole {
+			t.Errorf("%s selects every Goal: %t, error %v; expected %t", operation, actual, err, isWhole)
 		}
 	}
 }

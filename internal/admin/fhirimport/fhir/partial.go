@@ -17,12 +17,12 @@ var errSubsetted = errors.New(
 var partialIssueCodes = []string{"incomplete", "timeout", "too-costly", "throttled", "suppressed"}
 
 // checkCompleteness refuses a line by which a server says that its export lacks resources or elements.
-// isStored means that the resource would be written to a list.
-func checkCompleteness(resourceType string, members object, isStored bool) error {
+// mayBeListed means that some version of the resource can be in a list.
+func checkCompleteness(resourceType string, members object, mayBeListed bool) error {
 	if resourceType == "OperationOutcome" {
 		return checkIssues(members)
 	}
-	if isStored && hasLabel(members, "SUBSETTED") {
+	if mayBeListed && hasLabel(members, "SUBSETTED") {
 		return errSubsetted
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Request has the parameters of the request that started an export. The manifest of a POST request has none,
@@ -18,13 +20,33 @@ type Request struct {
 	Until time.Time // _until, or zero
 	// HasStatusFilter means that a _typeFilter selects by a status. The export then lacks each resource whose status has ended.
 	HasStatusFilter bool
+
+	groupID string   // empty unless the export has only the members of a Group
+	filters []string // the queries of _typeFilter, sorted
 }
+
+// HashSelection identifies which of the source's resources of resourceType the request selects. It is never 0.
+// Sources' states store the result, so it must not change.
+func (r Request) HashSelection(resourceType string) uint64 {
+	parts := []string{r.groupID}
+	for _, filter := range r.filters {
+		if strings.HasPrefix(filter, resourceType+"?") {
+			parts = append(parts, filter)
+		}
+	}
+	return max(xxh3.HashString(strings.Join(parts, "\n")), 1)
+}
+
+// filterSeparatorPattern matches the comma between two queries of _typeFilter, but none within a query.
+var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 
 // statusFilterPattern matches a search parameter such as status, clinical-status or status:not.
 var statusFilterPattern = regexp.MustCompile(`[?&]([a-z]+-)?status[:=]`)
 
 func parseRequest(requestURL string) (request Request, err error) {
-	_, query, _ := strings.Cut(requestURL, "?")
+	operation, query, _ := strings.Cut(requestURL, "?")
+	resourceURL, _ := cutLastSegment(operation)
+	subject := parseReference(resourceURL) // zero for an export of all patients
 	// Servers repeat the URL as they received it, often with the plus sign of a time zone unescaped.
 	parameters, err := url.ParseQuery(strings.ReplaceAll(query, "+", "%2B"))
 	if err != nil {
@@ -33,8 +55,8 @@ func parseRequest(requestURL string) (request Request, err error) {
 	if parameters.Has("_elements") {
 		return request, errors.New("the parameter _elements leaves out elements of the resources; export without it")
 	}
-	if parameters.Has("patient") {
-		return request, errors.New("the parameter patient leaves out the source's other patients; " +
+	if parameters.Has("patient") || subject.isPatient() {
+		return request, errors.New("selecting patients leaves out the source's other patients; " +
 			"pass the files without the manifest, with --exported-at and --allow-gap")
 	}
 	for resourceType := range strings.SplitSeq(strings.Join(parameters["_type"], ","), ",") {
@@ -45,6 +67,11 @@ func parseRequest(requestURL string) (request Request, err error) {
 			return request, fmt.Errorf("_type has %.64q, expected a FHIR type such as AllergyIntolerance", resourceType)
 		}
 	}
+	if subject.name.GetType() == "Group" {
+		request.groupID = subject.getID()
+	}
+	filters := filterSeparatorPattern.ReplaceAllString(strings.Join(parameters["_typeFilter"], ","), "\n$1")
+	request.filters = slices.Sorted(strings.SplitSeq(filters, "\n"))
 	request.HasStatusFilter = slices.ContainsFunc(parameters["_typeFilter"], statusFilterPattern.MatchString)
 	if request.Since, err = parseTimeParameter(parameters, "_since"); err != nil {
 		return request, err

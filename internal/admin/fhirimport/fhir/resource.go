@@ -139,7 +139,7 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	}
 	resource.IsIncomplete = resource.IsIncomplete || (mayBeListed && hasUnresolvedPatient(resourceType, members))
 	resource.inputHash = binary.BigEndian.Uint64(digest.Content[:])
-	if err := checkCompleteness(resourceType, members, len(patients) > 0 || resource.Name.IsMedication()); err != nil {
+	if err := checkCompleteness(resourceType, members, mayBeListed); err != nil {
 		return Resource{}, err
 	}
 	if resource.UpdatedAt, err = parseLastUpdated(members); err != nil {

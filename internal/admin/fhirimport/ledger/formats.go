@@ -75,8 +75,9 @@ type Run struct {
 
 // Period is a span of time whose changes an export has.
 type Period struct {
-	Since int64
-	Until int64
+	Since         int64
+	Until         int64
+	SelectionHash uint64
 }
 
 // Problem is an open conflict of a whole source.

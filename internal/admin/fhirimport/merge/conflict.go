@@ -125,13 +125,16 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 }
 
 // reportCondition reports a conflict that no merge removes, unless an operator has accepted it.
-func (m *merger) reportCondition(conflict Conflict) {
+func (m *merger) reportCondition(conflict Conflict) { m.reportUnlessKept(conflict, false) }
+
+// reportUnlessKept is reportCondition. isKept means that this run accepts conflict through an equivalent line.
+func (m *merger) reportUnlessKept(conflict Conflict, isKept bool) {
 	conflict.Key = m.Key
 	accepted, ledger := conflict.WithoutDetail(), &m.result.Ledger
 	runNumber := m.Ledger.AcceptingRuns[accepted]
 	switch {
 	case slices.Contains(m.Ledger.Accepted, accepted) && !m.isUndone(runNumber):
-	case m.Resolutions[accepted] == KeepStored:
+	case isKept || m.Resolutions[accepted] == KeepStored:
 		runNumber = m.RunNumber
 		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: runNumber})
 	default:

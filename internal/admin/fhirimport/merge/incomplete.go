@@ -43,11 +43,12 @@ func (m *merger) updateIncompleteMark() {
 	wasIncomplete := m.provenance.IsIncomplete(m.Name)
 	isIncomplete := m.foldUnstoredResources() || m.result.Ledger.Truncated.Sequence != 0
 	for _, conflict := range m.result.Ledger.Conflicts {
+		lacksEntry := m.bases[fhir.Name(conflict.Resource)].IsZero()
 		switch {
 		case conflict.Reason == ReasonOutOfDate:
-			isIncomplete = isIncomplete || wasIncomplete
+			isIncomplete = isIncomplete || wasIncomplete || lacksEntry
 		case conflict.Detail == DetailIncomplete:
-			isIncomplete = isIncomplete || m.bases[fhir.Name(conflict.Resource)].IsZero()
+			isIncomplete = isIncomplete || lacksEntry
 		}
 	}
 	m.provenance.SetIncomplete(m.Name, isIncomplete)
@@ -76,7 +77,12 @@ func (m *merger) foldUnstoredResources() bool {
 		return false
 	}
 	if ledger.Truncated.Sequence == 0 { // otherwise checkTruncation has reported the list
-		m.reportCondition(Conflict{Reason: ReasonUnusableRecord, Digests: strconv.FormatUint(hash, 16), Detail: DetailUnstored})
+		// The operator's line may come from the merge that skipped the list, and so have other digests.
+		isKept := func(previous Conflict) bool {
+			return isUnusable(previous) && len(m.Changes) == 0 && m.Resolutions[previous.WithoutDetail()] == KeepStored
+		}
+		conflict := Conflict{Reason: ReasonUnusableRecord, Digests: strconv.FormatUint(hash, 16), Detail: DetailUnstored}
+		m.reportUnlessKept(conflict, slices.ContainsFunc(m.Ledger.Conflicts, isKept))
 	}
 	return true
 }
