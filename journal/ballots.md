@@ -119,3 +119,6 @@ Three alternated runs on ten reserved cores of a busy machine, with ten servers 
 | Both | 21.8; 22.6; 21.5 | 55.0; 60.3; 52.2 |
 
 The load generator's p99 lag was 13 ms in the first run of 0.4.0, 5 ms in the second run with both changes, and at most 2.6 ms otherwise. We kept both.
+
+We also tried to learn the members' inspections from replies that arrive after a read has ended. In three alternated runs of `hot-mixed-edited` on five cores, the read p99 was 59.3, 44.6 and 51.7 ms for 0.4.0,
+42.5, 49.9 and 48.8 ms without that change, and 46.0, 45.4 and 43.8 ms with it. The load generator's p99 lag was 1 to 10 ms. The share of reads with a second round did not fall (3.7 to 4.6% against 4.3 to 5.1%), so we dropped the change.

@@ -91,9 +91,8 @@ func (b *emptyBallot) startPrepare() {
 	}
 	group := r.group
 	group.Sender = b
-	// It names no StoredBytes, because a disk that refuses new values still has a reserve for write-backs.
 	b.prepare = NewPrepare(r.record, PrepareOptions{
-		Minimum: minimum, FailureCount: b.failureCount,
+		Minimum: minimum, StoredBytes: r.refused.getPayloadBytes(), FailureCount: b.failureCount,
 		TicketID: minimum.Nonce, MinTurn: 2 * group.Plan.HedgeDelay,
 	})
 	b.prepare.requireBase(base, r.catchUp)

@@ -63,7 +63,7 @@ func TestRefusedWriteBackEndsWithAnEmptyBallot(t *testing.T) {
 	if expected := makeBallot(4, computeNonce(makeEdit(2, 2))); ballot != expected {
 		t.Fatalf("the minimum is %v, expected %v", ballot, expected)
 	}
-	f.answer(wire.KindPrepare, wire.Reply{Committed: makeEdit(1, 1), Promise: ballot, RefusedValueBytes: 1}, 0, 1, 2, 3, 4, 5, 6)
+	f.answer(wire.KindPrepare, wire.Reply{Committed: makeEdit(1, 1), Promise: ballot}, 0, 1, 2, 3, 4, 5, 6)
 	if store := f.findRequest(wire.KindStore); store == nil || !store.IsWriteBack {
 		t.Fatalf("the Store is %+v, expected one that may use the reserve of full disks", store)
 	}
