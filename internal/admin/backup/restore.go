@@ -44,8 +44,8 @@ const (
 )
 
 // ErrOtherPerson means that a restore has finished, except for the lists of charts whose person has changed since the backup.
-var ErrOtherPerson = errors.New("an import has given their charts to other persons since the backup, so its lists may be " +
-	"about the former ones; --dry-run lists them as other-person")
+var ErrOtherPerson = errors.New("their charts have or had other persons than in the backup, so its lists may be " +
+	"about somebody else; --dry-run lists them as other-person")
 
 // ErrUnknownHistory means that a restore has finished, except for records that may hold either a later edit or a value older than the backup's.
 var ErrUnknownHistory = errors.New("they may be older or newer than the backup's, because a recovery followed the backup or release 0.2.0 restored them; " +

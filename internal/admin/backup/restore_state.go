@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/records"
 )
 
 // stateRestorer adds to a recordRestorer the rules for import's own records and for deletions without a key.
@@ -45,6 +47,15 @@ func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
 		HasLegacyHistory: s.source.hasLegacyHistory,
 		MayHaveDiverged:  s.restorer.mayHaveDiverged,
 		NewCopy:          s.restorer.newCopy,
+		VisitRecords: func(visit func(bulk.Record) error) error {
+			_, err := s.source.VisitRecords(visit)
+			return err
+		},
+		IsRestoredFromSameCluster: func(current records.Record) bool {
+			stored := provenance.Decode(bulk.GetPlaintext(current))
+			position := s.restorer.newProvenance(bulk.Record{}).BackupPosition
+			return stored.BackupTime != 0 && stored.BackupPosition.HasSameCluster(position)
+		},
 	}
 	if len(s.source.Summary.OmittedRecordIDs) == 0 {
 		restore.ConsistentSources = s.source.idleSources

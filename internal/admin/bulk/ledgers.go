@@ -31,6 +31,10 @@ type Restore struct {
 	ConsistentSources []string
 	HasLegacyHistory  bool // ShowsLegacyHistory is true for a record of the backup
 
+	// VisitRecords calls visit for each record of the backup.
+	VisitRecords func(visit func(Record) error) error
+	// IsRestoredFromSameCluster reports whether current is unchanged since the restore of a backup of this backup's cluster.
+	IsRestoredFromSameCluster func(current records.Record) bool
 	// MayHaveDiverged reports whether clients could write after a recovery that followed the backup.
 	MayHaveDiverged func() bool
 	// NewCopy returns a successor of current that has value, and that a newer backup can still replace.
@@ -40,7 +44,7 @@ type Restore struct {
 // LedgerGuard opens a conflict of each source whose ledger a restore may make disagree with the lists.
 // All methods but FinishRestore are called concurrently.
 type LedgerGuard interface {
-	// IsReassigned reports whether the record with key belongs to a chart that was given to another person after the backup.
+	// IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
 	IsReassigned(ctx context.Context, key string) (bool, error)
 	// PrepareWrite precedes each write of a record of the backup, and returns the value to write.
 	PrepareWrite(ctx context.Context, write RestoredWrite) ([]byte, error)

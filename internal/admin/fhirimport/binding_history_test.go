@@ -108,6 +108,8 @@ func (r *historyRunner) runLines(lines []string) {
 			if argument == "by-restore" {
 				r.runRestore("new-cluster", "")
 			}
+		case "new-cluster":
+			r.testCluster = newNamedCluster(r.t, "other")
 		case "drop-bindings":
 			r.dropBindings()
 		case "never":

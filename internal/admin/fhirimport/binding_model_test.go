@@ -158,7 +158,8 @@ func (m *bindingModel) runCommand(source *bindingSource, action string, command 
 }
 
 var modelRefusalPattern = regexp.MustCompile(
-	"undo it first|undo again first|be undone|has no run|has no source|has no patient|cannot confirm|can leave a chart")
+	"undo it first|undo again first|be undone|has no run|has no source|has no patient|cannot confirm|" +
+		"not have been checked|can leave a chart")
 
 func (m *bindingModel) runImportCommand(source *bindingSource, action string, next testImport) bool {
 	next.Concurrency = 1

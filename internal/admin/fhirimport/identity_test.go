@@ -250,3 +250,20 @@ func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
 		}
 	}
 }
+
+func TestKilledImportHidesNoReusedID(t *testing.T) {
+	// The second write records the run. Before it, the next export is refused because one is missing.
+	for writeCount, isKilled := 2, true; isKilled; writeCount++ {
+		c := newChartOfA(t)
+		killed := c.newImport("north", formatPatient(0, "B", 1990))
+		next := c.newImport("north", formatAllergy("b", 0, "latex"))
+		if isKilled = c.killAfterWrites(killed, writeCount); isKilled {
+			if _, _, err := c.runImport(t.Context(), next); !strings.Contains(fmt.Sprint(err), "north-2 was interrupted") {
+				t.Fatalf("error = %v after %d writes, expected a refusal that names north-2", err, writeCount)
+			}
+		}
+		c.checkConflicts(killed, identityReason)
+		c.checkConflicts(next, identityReason)
+		c.CheckLists("penicillin")
+	}
+}

@@ -174,7 +174,25 @@ func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
 	for _, sourceID := range r.unboundIDs {
 		next.ResolutionHash += xxh3.HashString(sourceID)
 	}
-	return next, nil
+	return next, r.checkInterruptedImports(next)
+}
+
+// checkInterruptedImports refuses a later export while one with Patients is unfinished. That one may have given an ID
+// to another person without storing the binding, and the later export need not have the Patient again.
+func (r *importRun) checkInterruptedImports(next run) error {
+	var last sourceProblem
+	for _, problem := range r.state.Problems {
+		hasPatients := problem.Kind == problemInterruptedImport && slices.Contains(problem.Types, "Patient")
+		if hasPatients && !r.state.isUndone(problem.RunNumber) && problem.Export.Sequence > last.Export.Sequence {
+			last = problem
+		}
+	}
+	isLater := slices.Min(r.state.listSequences(r.plan.Export, next.Export)) > last.Export.Sequence
+	if last.Kind == "" || !isLater || slices.Contains(next.CompleteTypes, "Patient") {
+		return nil
+	}
+	return fmt.Errorf("run %s was interrupted, and its Patients may not have been checked, so no list was written; "+
+		"first run it again, or import a complete export with Patients", formatRunID(r.source.Name, last.RunNumber))
 }
 
 // planImport decides the bindings, and then compares the export with the source's ledgers. It completes next.

@@ -66,6 +66,9 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 		isCopied:  map[string]bool{},
 		isFlagged: map[restoredPart]bool{},
 	}
+	if err := guard.findForeignCharts(ctx); err != nil {
+		return guard, err
+	}
 	return guard, guard.storeLegacyMarker(ctx)
 }
 
@@ -76,6 +79,7 @@ type ledgerGuard struct {
 	store *bulk.StateStore
 
 	reassigned     [plan.ShardCount]reassignedCharts
+	foreignCharts  sync.Map    // has the chart IDs of findForeignCharts as its keys
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
 	mutex     sync.Mutex

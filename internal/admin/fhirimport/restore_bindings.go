@@ -1,13 +1,18 @@
 package fhirimport
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
 )
 
 // This file keeps a restore from changing a binding, and from putting a former person's lists into a chart.
@@ -35,11 +40,14 @@ type reassignedCharts struct {
 	isReassigned map[string]bool // by chart ID; nil until the shard has been read
 }
 
-// IsReassigned reports whether the record with key belongs to a chart that was given to another person after the backup.
+// IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
 func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error) {
 	chartID := identity.ParseChartID(key)
 	if chartID == "" {
 		return false, nil
+	}
+	if _, isForeign := s.foreignCharts.Load(chartID); isForeign {
+		return true, nil
 	}
 	shard := plan.GetShard(chartID)
 	cache := &s.reassigned[shard]
@@ -59,4 +67,52 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error
 		}
 	}
 	return cache.isReassigned[chartID], nil
+}
+
+// findForeignCharts finds the charts that have one person in another cluster's backup, and another one in this cluster.
+// It reads the backup once more, unless this cluster has no sources.
+func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
+	if s.IsOwnBackup {
+		return nil
+	}
+	if sources, _, err := readStateRecord(ctx, s.store, registryKey); err != nil || !sources.Exists() {
+		return err
+	}
+	return bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+		return s.VisitRecords(func(record bulk.Record) error {
+			_, path := bulk.ParseStateKey(record.Key)
+			isChartShard := strings.HasPrefix(record.Key, chartShardPrefix) && path == ""
+			if record.IsOmitted || (!isChartShard && !merge.IsPatientKey(record.Key)) {
+				return ctx.Err()
+			}
+			record.Value = bytes.Clone(record.Value)
+			return submit(bulk.Task{ValueBytes: len(record.Value), Run: func(ctx context.Context) error {
+				return s.comparePersons(ctx, record.Plaintext)
+			}})
+		})
+	})
+}
+
+// comparePersons compares a Patient record or a chart shard of the backup with the cluster's.
+func (s *ledgerGuard) comparePersons(ctx context.Context, saved envelope.Plaintext) error {
+	current, err := s.store.Records.Read(ctx, saved.Key)
+	if errors.Is(err, records.ErrUndecryptable) || (err == nil && s.IsRestoredFromSameCluster(current)) {
+		return nil
+	} else if err != nil {
+		return bulk.DescribeRecordError(saved.Key, err)
+	}
+	if merge.IsPatientKey(saved.Key) {
+		if identity.ParsePatientRecord(saved.Value).Contradicts(identity.ParsePatientRecord(current.Value)) {
+			s.foreignCharts.Store(identity.ParseChartID(saved.Key), true)
+		}
+		return nil
+	}
+	savedShard, _, _ := bulk.DecodeState[chartShard](saved) // a damaged shard names nobody
+	currentShard, _, _ := bulk.DecodeState[chartShard](current.Plaintext)
+	for chartID, chart := range savedShard.Charts {
+		if chart.Contradicts(currentShard.Charts[chartID]) {
+			s.foreignCharts.Store(chartID, true)
+		}
+	}
+	return nil
 }

@@ -15,8 +15,8 @@ import (
 // Its methods replace Members and never modify it, so a copy of a Chart stays unchanged.
 type Chart struct {
 	Members []Member
-	// ReassignedAt is when an operator last gave the chart to another person, in Unix microseconds, or 0.
-	// The lists of an earlier backup may be about the former person.
+	// ReassignedAt is when an operator last gave the chart to another person or removed one from it, in Unix
+	// microseconds, or 0. The lists of an earlier backup may be about the former person.
 	ReassignedAt int64
 }
 
@@ -326,8 +326,13 @@ func (c *Chart) Release(id MemberID, now int64) {
 	if !c.isBound(id) {
 		return
 	}
-	if c.ReassignedAt != 0 {
-		c.ReassignedAt = now // a backup during the undo of a reassignment may still have this patient's entries
+	person := *cmp.Or(c.findMember(id).Person, &Person{})
+	mayBeOther := func(member Member) bool {
+		return member.MemberID != id && member.Person != nil && !member.Person.Matches(person)
+	}
+	// Earlier backups may have this patient's entries, also one that was made during the undo of a reassignment.
+	if c.ReassignedAt != 0 || slices.ContainsFunc(c.Members, mayBeOther) {
+		c.ReassignedAt = now
 	}
 	former := Member{MemberID: id, Person: c.findMember(id).Person, IsFormer: true}
 	others := slices.DeleteFunc(slices.Clone(c.Members), func(member Member) bool { return member.MemberID == id })
@@ -350,6 +355,13 @@ func (c *Chart) listSuccessors(id MemberID) []Member {
 	return slices.DeleteFunc(slices.Clone(c.Members[index+1:]), func(later Member) bool {
 		return later.Person == nil || later.Person.Matches(*c.Members[index].Person)
 	})
+}
+
+// Contradicts reports whether c and another cluster's chart have different persons bound to them.
+func (c *Chart) Contradicts(other Chart) bool {
+	own, _ := c.listPersons(MemberID{})
+	others, _ := other.listPersons(MemberID{})
+	return areDifferentPersons(own, others)
 }
 
 // findMember returns the zero Member if the patient was never bound to the chart.

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -60,4 +61,22 @@ func (r PatientRecord) HasContradictingClientEntry(person *Person) bool {
 		}
 	}
 	return false
+}
+
+// Contradicts reports whether two Patient records are about different persons.
+func (r PatientRecord) Contradicts(other PatientRecord) bool {
+	isAny := func(ListedPerson) bool { return true }
+	return areDifferentPersons(Request{Record: r}.listEntries(isAny), Request{Record: other}.listEntries(isAny))
+}
+
+// areDifferentPersons reports whether some descriptions of the two lists contradict each other, and none match.
+func areDifferentPersons(first, second []Person) bool {
+	hasContradiction := false
+	for _, person := range first {
+		if slices.ContainsFunc(second, person.matchesOrEquals) {
+			return false
+		}
+		hasContradiction = hasContradiction || slices.ContainsFunc(second, person.Contradicts)
+	}
+	return hasContradiction
 }
