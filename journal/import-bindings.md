@@ -55,8 +55,12 @@ Bindings store hashes of names and birth dates. They are in encrypted records, a
 The tests that scripted the withholding of resources became the histories in `testdata/bindings`. Each runs with an exact dry run before every command,
 and again with every command killed after each number of writes. Ten rules were broken once each, and a test failed each time.
 
-A model-run tester of the real commands then found three more ways to mix two persons, none of which the model draws:
+A model-run tester of the real commands then found five more ways to mix two persons, none of which the model draws:
 
 - An import was killed before it had stored a reused ID's binding, and the next export had no Patient (bindings-1). Later exports are now refused until that run has finished.
 - A restore brought back the entries of a patient that had been unbound from another person's chart (bindings-7). Unbinding now counts as a reassignment.
 - Another cluster's backup had another person in a chart (bindings-8). Restore now compares the persons first, which reads the backup once more if the cluster has sources.
+- A chart whose only Patient was a duplicate's counted as never described (bindings-12). That Patient now counts as somebody unidentified.
+- The undo of a move from before bindings returned entries to a chart that had got another person (bindings-13). It is now refused.
+
+A name that a client had added also made an upgraded ledger lose its person, which blocked a correct map (bindings-10).

@@ -59,6 +59,16 @@ func (s *bindingStage) queueReturns(bindings bindingMap) (err error) {
 	return err
 }
 
+// queueUnrecordedReturn makes checkReturns cover a step of a run that no binding has a revision of.
+func (s *bindingStage) queueUnrecordedReturn(step merge.Step) error {
+	patient, chartID := step.FindReturningPatient(), identity.ParseChartID(step.Key)
+	if !step.PredatesBindings || patient == 0 || chartID == "" {
+		return nil
+	}
+	request := chartRequest{Operation: operationCheck, ChartID: chartID, Verdict: verdict{Patient: patient}}
+	return s.chartUpdates.Add(plan.GetShard(chartID), request)
+}
+
 // checkReturns refuses an undo that would put a patient's entries back into a chart that is now another person's.
 func (s *bindingStage) checkReturns(ctx context.Context) error {
 	checkShard := func(ctx context.Context, shard int, items plan.ShardItems[chartRequest]) (int, error) {
@@ -66,7 +76,13 @@ func (s *bindingStage) checkReturns(ctx context.Context) error {
 		requests, decodeErr := items.Decode()
 		for _, request := range requests {
 			chart := charts.Charts[request.ChartID]
-			if !chart.MayReturn(identity.MemberID{Source: s.source.Name, Patient: request.Verdict.Patient}) {
+			id := identity.MemberID{Source: s.source.Name, Patient: request.Verdict.Patient}
+			if request.Operation == operationCheck && chart.HasOnlyOthers(id) {
+				return 0, fmt.Errorf("the run cannot be undone, because it has removed entries from Patient/%s, to which "+
+					"only other patients are bound; if the source has not imported since the upgrade, do that first",
+					request.ChartID)
+			}
+			if !chart.MayReturn(id) {
 				return 0, fmt.Errorf("the run cannot be undone, because another source has since bound another person "+
 					"to Patient/%s; unbind that patient first", request.ChartID)
 			}

@@ -34,6 +34,7 @@ const (
 	operationReturn
 	operationReserve
 	operationDecide
+	operationCheck // changes nothing; see identity.Chart.HasOnlyOthers
 )
 
 // chartRequest is one operation on one chart.

@@ -1,21 +1,30 @@
 package fhirimport
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/envelope"
 )
 
 // disputeModel has A in chart 0, and a source north that has B for it. No confirmation stays in force.
 type disputeModel struct {
 	*testCluster
-	random  *rand.Rand
-	backups []*backup.Backup
-	values  [][]byte // of the Patient list, which clients have read
+	random     *rand.Rand
+	backups    []*backup.Backup
+	savedLists []envelope.Plaintext // the Patient list in each of backups
+	values     [][]byte             // of the Patient list, which clients have read
+}
+
+func (m *disputeModel) addBackup() {
+	m.backups = append(m.backups, m.beginBackup().Finish())
+	m.savedLists = append(m.savedLists, m.Memory.Records[patientKey].Plaintext)
 }
 
 // disturbPatientList is a client's write of the Patient list, a backup or a restore.
@@ -23,11 +32,16 @@ func (m *disputeModel) disturbPatientList() {
 	switch choice := m.random.IntN(7); choice {
 	case 0:
 		m.t.Log("backup")
-		m.backups = append(m.backups, m.beginBackup().Finish())
+		m.addBackup()
 	case 1:
 		index := m.random.IntN(len(m.backups))
 		m.t.Log("restore of backup", index)
-		m.restoreBackups(backup.RestoreOptions{Overwrite: true, Keys: []string{patientKey}}, m.backups[index])
+		options := backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}, Overwrite: true, Keys: []string{patientKey}}
+		_, err := m.Restore(m.t.Context(), m.backups[index], options)
+		if errors.Is(err, backup.ErrOtherPerson) { // the dispute must outlast that list even without this refusal
+			_, err = m.restoreRecord(m.t.Context(), m.savedLists[index], m.backups[index].Summary.StartedAt.UnixMicro())
+		}
+		requireNoError(m.t, err)
 	default:
 		isBlind, dropsFields := m.random.IntN(3) == 0, m.random.IntN(4) == 0
 		m.Memory.EditValue(patientKey, isBlind, func(value []byte) []byte {
@@ -80,7 +94,8 @@ func TestChartNeverTakesAnAllergyOfAnotherPerson(t *testing.T) {
 		c = newNamedCluster(c.t, "first")
 		firstSource := []string{"north", "south"}[random.IntN(2)]
 		c.checkConflicts(c.newImport(firstSource, formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")))
-		m := &disputeModel{testCluster: c, random: random, backups: []*backup.Backup{c.beginBackup().Finish()}}
+		m := &disputeModel{testCluster: c, random: random}
+		m.addBackup()
 		m.disturbPatientList()
 		m.importPatient()
 		for step := range 6 {

@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/ledger"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 )
@@ -172,7 +173,7 @@ func TestKilledConfirmationCanBeUndoneAndAdmitsNoThirdPerson(t *testing.T) {
 					c.CheckLists("penicillin")
 					continue
 				}
-				c.checkError(c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy")), nil)
+				c.checkError(c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy")).markComplete(), nil)
 				c.checkError(confirmation, nil)
 				if codes := c.ListCodes(formatKey(0)); slices.Contains(codes, "soy") {
 					t.Fatalf("the chart has %q, expected no allergy of C", codes)
@@ -221,7 +222,7 @@ func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
 			if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrOtherPerson) {
 				requireNoError(t, err)
 			}
-			c.checkError(c.addPatientMap(c.newImport("north", latex), "7,1", "8,0"), nil)
+			c.checkError(c.addPatientMap(c.newImport("north", lines[1], latex).markComplete(), "7,1", "8,0"), nil)
 		},
 		"another source": func(c *testCluster, _ *backup.Backup) {
 			c.checkError(c.newImport("north"), nil)
@@ -229,7 +230,7 @@ func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
 		},
 		"the former map": func(c *testCluster, _ *backup.Backup) {
 			runner := &historyRunner{testCluster: c, imports: map[string]testImport{}}
-			runner.runAfterDryRun(runner.parseCommand("north", []string{"map=7:0,8:1", "8:latex"}), c.readAllEntries())
+			runner.runAfterDryRun(runner.parseCommand("north", []string{"map=7:0,8:1", "complete", "8=B", "8:latex"}), c.readAllEntries())
 		},
 	} {
 		for writeCount, isKilled := 0, true; isKilled; writeCount++ {
@@ -266,4 +267,22 @@ func TestKilledImportHidesNoReusedID(t *testing.T) {
 		c.checkConflicts(next, identityReason)
 		c.CheckLists("penicillin")
 	}
+}
+
+func TestUndoOfAMoveFromBeforeBindingsFillsNoOtherPersonsChart(t *testing.T) {
+	c := newMemoryCluster(t)
+	next := c.newImport("south", formatPatient(7, "B", 1990), formatAllergy("b", 7, "latex"))
+	c.checkConflicts(c.addPatientMap(next, "7,0"))
+	moved := c.addPatientMap(next, "7,1")
+	c.checkConflicts(moved.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(moved, identityReason)...))
+	c.dropBindings()
+	for key, record := range c.Memory.Records {
+		if strings.Contains(key, "/south/undo/") {
+			record.Value[0] = ledger.BindingsFormat - 1
+		}
+	}
+	other := c.newSharedImport(formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin"))
+	c.checkConflicts(other.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(other, identityReason)...))
+	c.checkUndoRefusal("south-2", "only other patients are bound")
+	c.CheckLists("penicillin", "latex")
 }

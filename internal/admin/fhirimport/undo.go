@@ -127,6 +127,9 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 					return 0, fmt.Errorf("the run cannot be undone, because it has replaced a value of %s that was not a "+
 						"Bundle; import a new complete export, and restore that record from a backup", key)
 				}
+				if step.RunNumber == number && !isRepeated {
+					err = cmp.Or(err, r.bindings.queueUnrecordedReturn(step))
+				}
 				if step.Name.IsMedication() && step.IsRewritten && bulk.IsStateKey(key) {
 					medications[step.Name] = true
 					wasDeleted[step.Name] = wasDeleted[step.Name] || step.Row != nil && step.Row.State.Presence == order.Deleted

@@ -186,11 +186,12 @@ func (c *Chart) hasOtherPatient(request Request) bool {
 	})
 }
 
-// listPersons returns the persons of the members other than excluded.
+// listPersons returns the persons of the members other than excluded and its duplicates.
 func (c *Chart) listPersons(excluded MemberID) (bound, former []Person) {
 	for _, member := range c.Members {
 		switch {
 		case member.Person == nil || member.MemberID == excluded:
+		case member.SameAs != 0 && member.Source == excluded.Source && member.SameAs == excluded.Patient:
 		case member.IsFormer:
 			former = append(former, *member.Person)
 		default:
@@ -355,6 +356,11 @@ func (c *Chart) listSuccessors(id MemberID) []Member {
 	return slices.DeleteFunc(slices.Clone(c.Members[index+1:]), func(later Member) bool {
 		return later.Person == nil || later.Person.Matches(*c.Members[index].Person)
 	})
+}
+
+// HasOnlyOthers reports whether patients are bound to the chart, but not the one with id.
+func (c *Chart) HasOnlyOthers(id MemberID) bool {
+	return !c.isBound(id) && slices.ContainsFunc(c.Members, func(member Member) bool { return !member.IsFormer })
 }
 
 // Contradicts reports whether c and another cluster's chart have different persons bound to them.

@@ -88,13 +88,16 @@ func (b Binding) FindPatientRow(rows []LedgerRow) (LedgerRow, bool) {
 var lostPerson = Person{NameHashes: []uint64{1}}
 
 // RecoverPerson returns the person of a Patient's row. value is that of the chart's Patient record.
-// It returns nil if a client has changed or removed the name there.
+// It returns nil if a client has changed the birth date or removed the name there.
 func RecoverPerson(source string, row LedgerRow, value []byte) *Person {
 	isRecorded := row.Person != fhir.PersonHashes{}
 	fullURL := fhir.FormatFullURL(source, fhir.Name("Patient/"+row.SourceID))
 	for _, entry := range cmp.Or(fhir.ParseBundle(value), fhir.NewBundle()).Entries {
 		person := ParsePerson(entry.GetResource())
-		if isRecorded && fhir.HashPerson(entry.GetResource()) == row.Person {
+		hashes := fhir.HashPerson(entry.GetResource())
+		// A client may have added a name to the source's entry, which leaves it the same person.
+		hasEditedNames := entry.GetSourceURL() == fullURL && hashes[1] == row.Person[1] && person.Matches(person)
+		if isRecorded && (hashes == row.Person || hasEditedNames) {
 			return &person
 		}
 		isUnedited := entry.GetDescription().Digest.HasSameContent(row.Base)

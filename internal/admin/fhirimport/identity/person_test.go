@@ -3,6 +3,8 @@ package identity
 import (
 	"fmt"
 	"testing"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 )
 
 func parseNames(names, birthDate string) Person {
@@ -87,5 +89,19 @@ func TestHashesOfAPersonAreStable(t *testing.T) {
 	const expected = "[4003666322121564578] 16375662854518300489 [] [] 0"
 	if actual := describePerson(new(parseNames(`{"family":"Groß","given":["José"]}`, "1980-05-06"))); actual != expected {
 		t.Errorf("the hashes are %s, expected %s", actual, expected)
+	}
+}
+
+func TestPersonIsRecoveredDespiteANameThatAClientAdded(t *testing.T) {
+	const format = `{"resourceType":"Patient","id":"7","name":[{"text":"Ann Lee"}%s],"birthDate":%q}`
+	imported := fmt.Appendf(nil, format, "", "1980-05-06")
+	row := LedgerRow{SourceID: "7", Evidence: Evidence{Person: fhir.HashPerson(imported)}}
+	for birthDate, expected := range map[string]bool{"1980-05-06": true, "1990-05-06": false} {
+		value := fmt.Appendf(nil, `{"resourceType":"Bundle","entry":[{"fullUrl":%q,"resource":`+format+`}]}`,
+			fhir.FormatFullURL("north", "Patient/7"), `,{"text":"Annie Lee"}`, birthDate)
+		person := RecoverPerson("north", row, value)
+		if actual := person != nil && person.Matches(ParsePerson(imported)); actual != expected {
+			t.Errorf("with the birth date %s the person is recovered: %t, expected %t", birthDate, actual, expected)
+		}
 	}
 }

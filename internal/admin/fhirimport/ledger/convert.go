@@ -63,7 +63,11 @@ func ReadSteps(input io.Reader, format byte) ([]merge.Step, error) {
 			steps[index].upgrade()
 		}
 	}
-	return ConvertSlice(steps, decodeStep), err
+	decoded := ConvertSlice(steps, decodeStep)
+	for index := range decoded {
+		decoded[index].PredatesBindings = format < BindingsFormat
+	}
+	return decoded, err
 }
 
 // EncodeList returns the stored form of a list's ledger.

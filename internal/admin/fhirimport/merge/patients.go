@@ -86,3 +86,11 @@ func (l Ledger) ListPatientRows(key string, hasSharedIDs bool) (rows []identity.
 	}
 	return rows
 }
+
+// FindReturningPatient returns the patient whose entry the undo of the step puts back, or 0.
+func (s Step) FindReturningPatient() fhir.SourcePatient {
+	if s.Row == nil || s.Base.IsZero() || !s.NextBase.IsZero() {
+		return 0
+	}
+	return s.Row.resolvePatient(s.Key)
+}

@@ -22,6 +22,7 @@ type Step struct {
 	RemovedMembers []byte // that a client had put beside the resource of a removed entry
 	// HasReplacedValue means that the run has discarded a value that was not a Bundle. Only a log of format 3 has it.
 	HasReplacedValue bool
+	PredatesBindings bool // the log has a format without bindings, so no binding has a revision of the run
 }
 
 // decidesEdit reports whether the merge kept or replaced another version than the base, such as a client's.

@@ -1,12 +1,24 @@
 package plan
 
 import (
+	"strings"
+
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 )
 
 // addClaims adds the claim of each patient of resource to its chart.
 func (p *Plan) addClaims(resource fhir.Resource) error {
+	if sourceID, isPatient := strings.CutPrefix(string(resource.Name), "Patient/"); isPatient && resource.Text != nil {
+		// No list has a duplicate's Patient and nothing compares it, but the chart now belongs to somebody.
+		patient := fhir.HashPatientID(sourceID)
+		if p.Options.PatientMap.IsDuplicate(sourceID) {
+			claim := p.FindMappedClaim(patient, sourceID)
+			claim.SourceID = sourceID
+			claim.Persons = []identity.Person{{}}
+			return p.Claims.Add(GetPatientShard(patient), claim)
+		}
+	}
 	for index, key := range resource.Keys {
 		patient := fhir.HashPatientID(resource.Patients[index])
 		claim := identity.Claim{
