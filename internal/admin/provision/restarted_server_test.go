@@ -2,9 +2,11 @@ package provision_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -141,4 +143,17 @@ func TestAgentIsAdmittedAfterARestartOfAllServers(t *testing.T) {
 	for _, server := range running {
 		c.check(server.WaitUntilReady(t.Context()))
 	}
+}
+
+func TestAgentIsAdmittedAfterTheRenewalOfItsCertificate(t *testing.T) {
+	c := startClusterWithBallots(t)
+	for _, agent := range c.RepairAgents {
+		files, err := config.LoadRepair(agent.ConfigPath)
+		c.check(err)
+		c.runCommand(0, "cert", "renew", agent.ID, "--output", files.CertificateFile)
+		c.waitUntil("the agent reloaded its certificate", func() bool { return strings.Contains(agent.ReadLogTail(), "certificate reloaded") })
+	}
+	c.killProcesses(c.Servers[0])
+	c.startProcesses(c.Servers[0])
+	c.check(c.WaitUntilActive(t.Context()))
 }

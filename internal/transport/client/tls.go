@@ -34,6 +34,9 @@ type tlsConnection struct {
 	server     cluster.Server
 	handler    ConnectionHandler
 	cancelDial context.CancelFunc
+	// ownSerial is that of this host's certificate at the dial. Another certificate retires the connection,
+	// because a restarted server counts only endorsements of the certificate that it sees itself.
+	ownSerial string
 
 	// Owned by the reading goroutine.
 	batchTime time.Duration // when the current read returned
@@ -65,6 +68,7 @@ type tlsConnection struct {
 func (h *Host) Dial(server cluster.Server, handler ConnectionHandler) Connection {
 	ctx, cancel := context.WithTimeout(context.Background(), tlsconn.HandshakeTimeout)
 	t := &tlsConnection{host: h, server: server, handler: handler, cancelDial: cancel, lastSendAt: clock.Now()}
+	t.ownSerial = h.options.Credentials.Identity().Serial
 	t.Initialize(t)
 	t.MaxWriteBytes, t.SharedBytes = maxWriteBytes, &h.sentBytes
 	t.requestCount.Store(1)
@@ -106,7 +110,8 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := attempt.QueuedAt
-	if t.isRetired.Load() || now-t.lastSendAt >= tlsconn.MaxIdleTime || t.Session.NeedsRenewal(now) {
+	hasOldCertificate := t.ownSerial != t.host.options.Credentials.Identity().Serial
+	if t.isRetired.Load() || hasOldCertificate || now-t.lastSendAt >= tlsconn.MaxIdleTime || t.Session.NeedsRenewal(now) {
 		return ErrRetired
 	}
 	if t.GetUnsentBytes() >= maxUnsentBytes {
