@@ -40,6 +40,8 @@ type batchResult struct {
 	Code    string `json:"code,omitempty"`
 	Detail  string `json:"detail,omitempty"`
 	Value   []byte `json:"value,omitzero"`
+
+	IsIncomplete bool `json:"incomplete,omitempty"` // replaces incompleteHeader
 }
 
 // batch is the state of one batch read.
@@ -132,13 +134,16 @@ func (b *batch) startReads(keys []string, window chan<- *batchRead) {
 
 func (b *batch) readKey(key string, read *batchRead) {
 	defer read.markReserved()
-	var record maskstore.Record
+	var record readResult
 	failure := b.failure.Load()
 	if failure == nil {
 		record, failure = b.handler.readRecord(b.call, key, read)
 	}
 	if failure == nil {
-		read.result <- batchResult{Key: key, Status: http.StatusOK, Value: record.Value, Version: record.Version.String(), Writer: record.Writer}
+		read.result <- batchResult{
+			Key: key, Status: http.StatusOK, Value: record.Value, Version: record.Version.String(), Writer: record.Writer,
+			IsIncomplete: record.isIncomplete,
+		}
 		return
 	}
 	// A batch of large values may outlast the timeout, but an outage must not cost one timeout for each window.

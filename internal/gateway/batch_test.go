@@ -50,6 +50,25 @@ func TestBatchReportsEachKeySeparately(t *testing.T) {
 	}
 }
 
+func TestBatchMarksEachIncompleteList(t *testing.T) {
+	f := newFixture(t)
+	f.putRecord("complete", "value")
+	f.store.intercept = func(_ context.Context, key string) error {
+		if key == "list" {
+			return maskstore.ErrIncomplete
+		}
+		return nil
+	}
+	const listCount = 2 * batchWindow
+	keys := `{"keys":[` + strings.Repeat(`"list",`, listCount) + `"complete"]}`
+	for allowsIncomplete, expected := range map[string]string{"": `"code":"incomplete_list"`, "true": `"incomplete":true`} {
+		body := f.send(http.MethodPost, batchReadPath, strings.NewReader(keys), allowIncompleteHeader, allowsIncomplete).Body.String()
+		if count := strings.Count(body, expected); count != listCount {
+			t.Errorf("with %s: %q, %d results have %s, expected %d", allowIncompleteHeader, allowsIncomplete, count, expected, listCount)
+		}
+	}
+}
+
 func TestBatchKeepsOrderAndBoundsConcurrency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

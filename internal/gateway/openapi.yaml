@@ -140,6 +140,11 @@ paths:
       operationId: readRecords
       summary: Read several records
       description: Each read is linearizable by itself. The batch is not a snapshot.
+      parameters:
+        - name: Maskstore-Allow-Incomplete
+          in: header
+          description: If true, the result for an incomplete list has status 200 and the property incomplete, instead of status 409.
+          schema: {type: boolean}
       requestBody:
         required: true
         content:
@@ -274,5 +279,6 @@ components:
         value: {type: string, format: byte, description: Base64. Present if status is 200.}
         version: {type: string, description: "The ETag without its quotes, also for status 404."}
         writer: {type: string}
+        incomplete: {type: boolean, description: "True for an incomplete list, which only a request with Maskstore-Allow-Incomplete gets."}
         code: {$ref: "#/components/schemas/Code"}
         detail: {type: string}

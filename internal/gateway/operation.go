@@ -112,21 +112,27 @@ func (h *handler) authorizeOperation(c *call) *problem {
 	return nil
 }
 
+// readResult is a record as the gateway may disclose it.
+type readResult struct {
+	maskstore.Record
+	isIncomplete bool // the caller has allowed an incomplete list, and the response must say that this is one
+}
+
 // readRecord reads one record, and evaluates the call's conditions on it. It discloses nothing, not even absence,
 // unless the audit entry was written. Afterwards memory is reserved only for a value above maxSmallReadBytes.
-func (h *handler) readRecord(c *call, key string, memory operationMemory) (record maskstore.Record, failure *problem) {
+func (h *handler) readRecord(c *call, key string, memory operationMemory) (record readResult, failure *problem) {
 	entry := h.newAuditEntry(c, operationGet, key)
 	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
 	if h.auditLog.CheckBlocked() != nil {
-		return maskstore.Record{}, newAuditProblem()
+		return readResult{}, newAuditProblem()
 	}
 	err := h.runOperation(c, memory, 0, func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
-		record, err = h.store.Get(ctx, key, limit)
+		record.Record, err = h.store.Get(ctx, key, limit)
 		return err
 	})
 	if errors.Is(err, maskstore.ErrIncomplete) {
 		if strings.EqualFold(c.request.Header.Get(allowIncompleteHeader), "true") {
-			c.response.Header().Set(incompleteHeader, "true")
+			record.isIncomplete = true
 			err = nil
 		} else {
 			record.Value = nil
@@ -142,7 +148,7 @@ func (h *handler) readRecord(c *call, key string, memory operationMemory) (recor
 	reservation := memory.getReservation()
 	reservation.Shrink(len(record.Value))
 	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, record.Version, failure)) != nil {
-		record = maskstore.Record{}
+		record = readResult{}
 		failure = newAuditProblem()
 	}
 	if len(record.Value) <= maxSmallReadBytes || reservation.Amount().Class == limits.SmallOperation {

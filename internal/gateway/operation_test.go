@@ -78,6 +78,34 @@ func TestCallsWithoutAQuorumDoNotStarveTheOthers(t *testing.T) {
 }
 
 // When every operation is slow, interrupting some for others would only waste the cluster's work.
+func TestBatchesWithoutAQuorumDoNotStarveOtherBatches(t *testing.T) {
+	const ratePerSecond = 100
+	for _, keyCount := range []int{minBatchWindow, batchWindow} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newCutFixture(t, 30*time.Millisecond)
+			readBatch := func(lastKey string) (valueCount int) {
+				body := fmt.Sprintf(`{"keys":[%s%q]}`, strings.Repeat(`"key",`, keyCount-1), lastKey)
+				return strings.Count(f.send(http.MethodPost, batchReadPath, strings.NewReader(body)).Body.String(), `"value":`)
+			}
+			var requests sync.WaitGroup
+			var starvedCount atomic.Int64
+			for range 12 * ratePerSecond {
+				requests.Go(func() { readBatch("cut") })
+				requests.Go(func() {
+					if startedAt := time.Now(); readBatch("key") != keyCount || time.Since(startedAt) > time.Second {
+						starvedCount.Add(1)
+					}
+				})
+				time.Sleep(time.Second / ratePerSecond)
+			}
+			requests.Wait()
+			if count := starvedCount.Load(); count > 0 {
+				t.Errorf("%d batches of %d readable keys failed or took over 1s, expected none", count, keyCount)
+			}
+		})
+	}
+}
+
 func TestSlowClusterKeepsItsThroughputUnderOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const operationDuration, roundCount = 3 * time.Second, 5

@@ -27,6 +27,9 @@ func (h *handler) serveGet(c *call, key string) *problem {
 	}
 
 	header := c.response.Header()
+	if record.isIncomplete {
+		header.Set(incompleteHeader, "true")
+	}
 	switch {
 	case failure == nil:
 		header.Set("Content-Type", "application/octet-stream")

@@ -62,8 +62,8 @@ func (p *pool) hasWaiterOtherThan(r *Request) bool {
 }
 
 // WatchOperation watches the operation on the cluster for which r holds memory, until stop is called. It calls interrupt
-// if the operation is stalled, as one without a quorum is, while others wait for its class. Stalled operations that fit in
-// half of the class's guaranteed part are never interrupted, so that some finish even if all are merely slow.
+// if the operation is stalled, as one without a quorum is, while others wait for memory that its request holds. Stalled operations that
+// fit in half of the class's guaranteed part, with their batches, are never interrupted, so that some finish even if all are merely slow.
 func (r *Reservation) WatchOperation(interrupt func()) (stop func(hasResult bool)) {
 	m := r.request.memory
 	startedAt := time.Now()
@@ -75,12 +75,14 @@ func (r *Reservation) WatchOperation(interrupt func()) (stop func(hasResult bool
 			return false
 		}
 		p := &m.pools[r.amount.Class]
-		if p.protectedBytes == 0 || p.protectedBytes+r.amount.Bytes <= r.amount.Class.GuaranteedBytes()/2 {
-			protected = r.amount
+		heldBytes := r.amount.Bytes + r.request.reservedBytes[Batch] + r.request.reservedBytes[BatchWindow]
+		if p.protectedBytes == 0 || p.protectedBytes+heldBytes <= r.amount.Class.GuaranteedBytes()/2 {
+			protected = Amount{Class: r.amount.Class, Bytes: heldBytes}
 			p.protectedBytes += protected.Bytes
 			return false
 		}
-		return p.waiters.Len() > 0
+		blocksBatch := r.request.reservedBytes[Batch] > 0 && m.pools[Batch].waiters.Len() > 0
+		return p.waiters.Len() > 0 || blocksBatch
 	})
 	return func(hasResult bool) {
 		stopWatch()
