@@ -33,6 +33,20 @@ The record therefore kept its shared ballots, and each of those Prepares preempt
 The late ticket was a wrong guess about the slow bursts. The rule stays, because a ticket and a Store can take different transports.
 The cause was a member that had promised another writer. It refused the batch, got no Commit, and kept 160 tickets whose calls had returned. With two liars, the next batch needed that member.
 
+## A client with a bad link
+
+One client process that lost 40% of its packets raised the p99 of two healthy processes on the same hot records from 0.2 s to seconds (writes-7). Each row is one run of that soak.
+
+| Build | p99 of the healthy processes |
+|---|---|
+| Renewals last 2 to 5 s in every turn. | 4.2 to 6.8 s |
+| They last one lease in each round. | 5.0 and 5.2 s |
+| That, and a call that has released its ticket rejoins at the back (not kept) | 6.8 and 9.2 s |
+| Renewals of one lease, and the lease derives from the fastest b+1 answers | 1.6 and 1.8 s |
+
+The first guess, the renewals, was not the main cause. The lossy client took its retransmissions for a long round trip, and so asked for leases of 3 s.
+Each of its calls still holds the turn for up to a second, and its own p99 rose from 7.5 s to the timeout.
+
 ## Corrections of the design
 
 - **A refusal has its entry at the anchor.** The model had no failing patches, and skipped an announcement only if the horizon was above its anchor. A refused patch keeps the ETag, so after its entry's eviction a stale announcement could still have applied it. The table now keeps a refusal horizon. Testing "at or above" instead would have stopped all batching after a restore, which puts the horizon at the current position.

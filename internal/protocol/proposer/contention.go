@@ -86,7 +86,6 @@ func (c *call) recordFailure(reported register.Contention) {
 	c.contention.roundTime = reported.RoundTime
 	c.contention.attemptDuration = c.env.Now().Sub(c.contention.attemptStartedAt)
 	c.ticket.endRenewals()
-	c.ticket.roundTime = min(reported.RoundTime, 2*c.ticket.firstPrepareDuration)
 	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
 }
 

@@ -63,7 +63,7 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 	if err != nil {
 		return prepared, err
 	}
-	c.ticket.recordPrepare(&prepared, c.env.Now().Sub(c.contention.attemptStartedAt))
+	c.ticket.recordPrepare(&prepared)
 	if max(prepared.Counter, prepared.Base.Version.Counter) == math.MaxUint64 && c.request.IsUnconditional {
 		return prepared, errCounterExhausted
 	}

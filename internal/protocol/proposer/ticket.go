@@ -11,7 +11,7 @@ import (
 
 const (
 	// A writer that crashes delays the queue by its lease, which is leaseRoundCount rounds and at least minLease.
-	leaseRoundCount = 6
+	leaseRoundCount = 4
 	minLease        = 250 * time.Millisecond
 	// minTurn exceeds the round trip in which a writer answers its promises with its Store, also on a busy link.
 	minTurn = 100 * time.Millisecond
@@ -48,13 +48,13 @@ type ticket struct {
 	// its ticket wait for the Commit of its own version, which nobody sends.
 	hasFailedStore bool
 
-	// roundTime is an estimate that neither a pause of the process nor a slow member inflates.
-	roundTime            time.Duration
-	firstPrepareDuration time.Duration
-	longestChange        time.Duration
-	longestAttempt       time.Duration
-	largestBytes         int    // of the values that the call has read or sent
-	stopRenewals         func() // nil unless they run
+	// roundTime is twice the shortest time in which b+1 members have answered a poll, or 0 before the first.
+	// Lost messages rarely inflate that, so a client with a bad link gets no long lease.
+	roundTime      time.Duration
+	longestChange  time.Duration
+	longestAttempt time.Duration
+	largestBytes   int    // of the values that the call has read or sent
+	stopRenewals   func() // nil unless they run
 }
 
 // estimateTransferTime is the duration of the longest attempt, as far as the size of the value explains it.
@@ -74,10 +74,13 @@ func (t *ticket) computeMinTurn() time.Duration {
 	return max(minTurn, t.roundTime*3/2) + t.estimateTransferTime()
 }
 
-func (t *ticket) recordPrepare(prepared *register.PrepareResult, duration time.Duration) {
-	if t.order == nil {
-		t.firstPrepareDuration = max(duration, 0)
+func (t *ticket) recordPollDuration(duration time.Duration) {
+	if duration > 0 && (t.roundTime == 0 || 2*duration < t.roundTime) {
+		t.roundTime = 2 * duration
 	}
+}
+
+func (t *ticket) recordPrepare(prepared *register.PrepareResult) {
 	t.largestBytes = max(t.largestBytes, len(prepared.Base.Value))
 	if t.committed.Less(prepared.Committed) {
 		t.committed = prepared.Committed

@@ -57,6 +57,10 @@ func (p *poll) countReplies(matches func(*wire.TicketReply) bool) (count int) {
 	return count
 }
 
+func (p *poll) countAnswers() int {
+	return p.countReplies(func(*wire.TicketReply) bool { return true })
+}
+
 func isFinished(reply *wire.TicketReply) bool {
 	return reply.State == wire.TicketRecorded || reply.State == wire.TicketPassed
 }
@@ -113,7 +117,7 @@ func (p *poll) judgeAnswers() verdict {
 // judgeExpiredPoll returns verdictWaiting only if a correct member has a reason for the wait.
 func (p *poll) judgeExpiredPoll() verdict {
 	switch {
-	case p.countReplies(func(*wire.TicketReply) bool { return true }) < p.thresholds.WriteQuorum:
+	case p.countAnswers() < p.thresholds.WriteQuorum:
 		return verdictUnavailable
 	case p.countReplies(isFinished) >= p.thresholds.Vouch:
 		return verdictChanged
@@ -133,6 +137,7 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 	}
 	c.ticket.state = ticketQueued
 	answers := c.env.SendTicket(request)
+	sentAt := c.env.Now()
 	if answers.Generation() > c.epoch {
 		return nil, verdictUnavailable, register.ErrGenerationChanged
 	}
@@ -142,6 +147,10 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 	}
 	isDecided, err := answers.Receive(interval, func(answer *TicketAnswer) bool {
 		p.recordAnswer(answer)
+		if p.countAnswers() == p.thresholds.Vouch {
+			// The limit removes a pause of the process.
+			c.ticket.recordPollDuration(min(c.env.Now().Sub(sentAt), c.contention.attemptDuration))
+		}
 		return p.judgeAnswers() != verdictWaiting
 	})
 	if isDecided {
