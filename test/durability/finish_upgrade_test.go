@@ -15,7 +15,7 @@ import (
 // The steps are those of docs/runbooks/upgrade.md, except that the gateway and one workstation are never upgraded.
 func TestUpgradeToBallotsIsLinearizable(t *testing.T) {
 	previousBinary := fourthRelease.buildBinary(t)
-	f, _ := unpackRelease(t, fourthRelease)
+	f, root := unpackRelease(t, fourthRelease)
 	f.startReleasedCluster(previousBinary)
 	f.checkHistory(f.runEditors(previousBinary, func(h *listHistory) {
 		for _, server := range f.Servers {
@@ -52,6 +52,7 @@ func TestUpgradeToBallotsIsLinearizable(t *testing.T) {
 		requireNoError(t, f.Servers[3].Start())
 		f.waitForStatus()
 	}))
+	f.requireValueOrOpenProposal(f.ClientConfigPath(), root)
 	f.requireReleasedRecords(f.ClientConfigPath())
 }
 
@@ -91,7 +92,7 @@ func TestReleasedRecordsAreEditedInBallots(t *testing.T) {
 }
 
 func testRecordsAreEditedInBallots(t *testing.T, r release) {
-	f, _ := unpackRelease(t, r)
+	f, root := unpackRelease(t, r)
 	requireNoError(t, f.Start(f.ctx))
 	client := f.openClient(f.ClientConfigPath())
 	defer client.Close()
@@ -104,8 +105,10 @@ func testRecordsAreEditedInBallots(t *testing.T, r release) {
 	f.waitForStatus()
 	f.finishUpgrade()
 	// This record has an open proposal, which an agent may have completed before the activation dropped it.
-	delete(earlierVersions, "proposed")
-	delete(f.expected, "proposed")
+	if _, hasProposal := earlierVersions["proposed"]; hasProposal {
+		delete(earlierVersions, "proposed")
+		f.requireValueOrOpenProposal(f.ClientConfigPath(), root)
+	}
 	f.requireReleasedRecords(f.ClientConfigPath())
 
 	for key, version := range earlierVersions {

@@ -39,7 +39,7 @@ func testRollingUpgrade(t *testing.T, r release) {
 	}))
 
 	configPath := filepath.Join(root, "bundles", "ward", "client.toml")
-	f.requireValueOrOpenProposal(previousBinary, configPath, root)
+	f.requireValueOrOpenProposal(configPath, root, previousBinary)
 	for key, expected := range f.expected {
 		value, err := exec.CommandContext(f.ctx, previousBinary, "get", "--config", configPath, key).Output()
 		if err != nil || string(value) != string(expected) {
@@ -51,12 +51,12 @@ func testRollingUpgrade(t *testing.T, r release) {
 
 // requireValueOrOpenProposal checks the record whose conditional write was interrupted, and removes it from f.expected.
 // An agent completes that write after a minute, so either value is right, but the earlier one must not return.
-func (f *fixture) requireValueOrOpenProposal(previousBinary, configPath, root string) {
+func (f *fixture) requireValueOrOpenProposal(configPath, root string, previousBinaries ...string) {
 	f.t.Helper()
 	const key = "proposed"
 	allowed := []string{string(f.expected[key]), string(readFile(f.t, filepath.Join(root, "proposals", key)))}
 	delete(f.expected, key)
-	for _, binaryPath := range []string{previousBinary, clustertest.BuildBinary(f.t, "maskstore")} {
+	for _, binaryPath := range append(previousBinaries, clustertest.BuildBinary(f.t, "maskstore")) {
 		value, err := exec.CommandContext(f.ctx, binaryPath, "get", "--config", configPath, key).Output()
 		index := slices.Index(allowed, string(value))
 		if err != nil || index < 0 {
