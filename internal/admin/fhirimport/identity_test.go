@@ -154,6 +154,14 @@ func TestKilledImportHoldsNoChartThatAnotherSourceThenTakes(t *testing.T) {
 	}
 }
 
+// importUnlessInterrupted accepts only success, or the refusal of an export that follows an interrupted run.
+func (c *testCluster) importUnlessInterrupted(next testImport) {
+	c.t.Helper()
+	if _, _, err := c.runImport(c.t.Context(), next); err != nil && !strings.Contains(err.Error(), "was interrupted") {
+		c.t.Fatalf("error = %v, expected nil or a refusal that names the interrupted run", err)
+	}
+}
+
 func TestKilledConfirmationCanBeUndoneAndAdmitsNoThirdPerson(t *testing.T) {
 	for _, firstSource := range []string{"north", "south"} {
 		for _, isUndone := range []bool{false, true} {
@@ -173,6 +181,7 @@ func TestKilledConfirmationCanBeUndoneAndAdmitsNoThirdPerson(t *testing.T) {
 					c.CheckLists("penicillin")
 					continue
 				}
+				c.importUnlessInterrupted(c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy")))
 				c.checkError(c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy")).markComplete(), nil)
 				c.checkError(confirmation, nil)
 				if codes := c.ListCodes(formatKey(0)); slices.Contains(codes, "soy") {
@@ -216,13 +225,23 @@ func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
 	t.Parallel()
 	lines := []string{formatPatient(7, "A", 1940), formatPatient(8, "B", 1990), formatAllergy("a", 7, "penicillin")}
 	latex := formatAllergy("b", 8, "latex")
+	restoreBackup := func(c *testCluster, saved *backup.Backup) {
+		options := backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}, Overwrite: true}
+		if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrOtherPerson) {
+			requireNoError(t, err)
+		}
+	}
 	for name, runSteps := range map[string]func(*testCluster, *backup.Backup){
 		"a restore": func(c *testCluster, saved *backup.Backup) {
-			options := backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}, Overwrite: true}
-			if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrOtherPerson) {
-				requireNoError(t, err)
-			}
+			restoreBackup(c, saved)
 			c.checkError(c.addPatientMap(c.newImport("north", lines[1], latex).markComplete(), "7,1", "8,0"), nil)
+		},
+		"a restore and an incremental export": func(c *testCluster, saved *backup.Backup) {
+			restoreBackup(c, saved)
+			c.importUnlessInterrupted(c.addPatientMap(c.newImport("north", latex), "7,1", "8,0"))
+		},
+		"the former map and an incremental export": func(c *testCluster, _ *backup.Backup) {
+			c.importUnlessInterrupted(c.addPatientMap(c.newImport("north", latex), "7,0", "8,1"))
 		},
 		"another source": func(c *testCluster, _ *backup.Backup) {
 			c.checkError(c.newImport("north"), nil)
