@@ -30,16 +30,21 @@ func (c *Caller) requestAdmission(server cluster.Server, bootID uint64) {
 	}
 }
 
-// selectEndorsers returns the next group for target in which enough members are not silent, or else just the next group.
+// selectEndorsers returns the next group for target in which enough members are expected to sign, or else just the next group.
 func (c *Caller) selectEndorsers(clusterMap *cluster.Map, target *peer) []cluster.Server {
 	now := c.env.Now()
-	isResponsive := make([]bool, len(clusterMap.Servers))
+	isCurrent := make([]bool, len(clusterMap.Servers))
+	isRestarted := make([]bool, len(clusterMap.Servers))
 	for index, server := range clusterMap.Servers {
-		isResponsive[index] = !c.isSilent(c.getPeer(server.ID), now)
+		if peer := c.getPeer(server.ID); !c.isSilent(peer, now) {
+			isCurrent[index] = !peer.needsAdmission
+			isRestarted[index] = peer.needsAdmission && !peer.lacksData
+		}
 	}
 	for range clusterMap.PartitionCount + 1 {
 		target.endorsingPartition = (target.endorsingPartition + 1) % uint32(clusterMap.PartitionCount)
-		if clusterMap.CountMembers(target.endorsingPartition, isResponsive) >= clusterMap.Thresholds().Exclusion {
+		currentCount := clusterMap.CountMembers(target.endorsingPartition, isCurrent)
+		if clusterMap.Thresholds().HasEnoughSources(currentCount, clusterMap.CountMembers(target.endorsingPartition, isRestarted)) {
 			break
 		}
 	}

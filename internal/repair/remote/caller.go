@@ -64,6 +64,9 @@ type peer struct {
 
 	announcedVersion   uint64 // see DownloadRevocations
 	endorsingPartition uint32 // see selectEndorsers
+	// These are from the server's last poll.
+	needsAdmission bool
+	lacksData      bool // it has no complete partition
 }
 
 // getTimeout allows for the value or the revocation list that request or its reply carries.

@@ -28,6 +28,11 @@ func GetServers(clusterMap *cluster.Map) []cluster.Server {
 // It also obtains this agent's admission by a server that has restarted.
 func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
 	status, err := c.fetchStatusAndExchange(server, control)
+	if status != nil {
+		peer, counts := c.getPeer(server.ID), &status.Control.Server
+		peer.needsAdmission = status.NeedsAdmission
+		peer.lacksData = counts.ActiveCount == 0 && counts.RecoveringCount == 0
+	}
 	if err == nil && status.NeedsAdmission && c.env.Store().Map().UsesEndorsements() {
 		c.requestAdmission(server, status.Control.BootID)
 	}
