@@ -52,6 +52,7 @@ var acceptorMutations = []Mutation{
 	{
 		Name: "query-promises-nothing", File: "promise.go",
 		Old: "p.raisePromise(record, promise)", New: "if promise.IsExclusive() { p.raisePromise(record, promise) }",
+		Test: "TestSharedPromiseRefusesAnEarlierEdit", TestPackage: replicaPackage, NeedsSchedule: true,
 	},
 	{
 		Name: "admission-promises-nothing", File: "promise.go",
@@ -185,7 +186,7 @@ var proposerMutations = []Mutation{
 	{
 		Name: "two-proposals-are-open", File: "exclusive.go",
 		Old: "case c.open != nil, ", New: "case ",
-		Test: "TestChangeRunsAgainOnlyOnceItsLastResultIsExcluded",
+		Test: "TestChangeRunsAgainOnlyOnceItsLastResultIsExcluded", NeedsSchedule: true,
 	},
 	{
 		Name: "callback-sees-an-unstable-base", File: "exclusive.go",
@@ -204,7 +205,7 @@ var proposerMutations = []Mutation{
 	{
 		Name: "etag-is-no-anchor", File: "call.go",
 		Old: "c.lowerAnchor(request.Expected.Position())", New: "",
-		Test: "TestEvictedEntryMakesTheOutcomeUnknown",
+		Test: "TestEvictedEntryMakesTheOutcomeUnknown", NeedsSchedule: true,
 	},
 	{
 		Name: "lower-version-closes-a-proposal", File: "proposal.go",
@@ -228,7 +229,7 @@ var proposerMutations = []Mutation{
 	{
 		Name: "creation-replaces-plain-write", File: "plain.go",
 		Old: " && version.GetOrigin() != 0", New: "",
-		Test: "TestCreationDoesNotReplaceAPlainWrite",
+		Test: "TestCreationDoesNotReplaceAPlainWrite", NeedsSchedule: true,
 	},
 	{
 		Name: "earlier-write-replaces-plain-write", File: "plain.go",

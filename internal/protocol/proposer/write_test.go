@@ -20,6 +20,8 @@ const requestID = 42
 
 // scriptedEnvironment answers each step with the next function of its kind, and times out if there is none.
 type scriptedEnvironment struct {
+	clockOffset time.Duration
+
 	prepares      []func() register.PrepareResult
 	reads         []func() register.ReadResult
 	stores        []bool // whether each Store succeeds
@@ -63,7 +65,7 @@ func (e *scriptedEnvironment) Store(_ wire.RecordID, options register.StoreOptio
 }
 
 func (*scriptedEnvironment) Sleep(time.Duration) error { return nil }
-func (*scriptedEnvironment) Now() time.Time            { return time.Unix(1000, 0) }
+func (e *scriptedEnvironment) Now() time.Time          { return time.Unix(1000, 0).Add(e.clockOffset) }
 func (*scriptedEnvironment) Random() uint64            { return 9 }
 
 // runWrite gives request a Change that returns a new value at each call, unless it has one.
@@ -230,8 +232,9 @@ func TestReplacedWriteDeliversItsValueBeforeItSucceeds(t *testing.T) {
 	}
 }
 
+// The chain of a creation has the time 0. So has this writer's clock, or isEarlierWrite would hide the rule.
 func TestCreationDoesNotReplaceAPlainWrite(t *testing.T) {
-	env := &scriptedEnvironment{stores: []bool{true}}
+	env := &scriptedEnvironment{stores: []bool{true}, clockOffset: -1000 * time.Second}
 	env.prepares = append(env.prepares, func() register.PrepareResult { return register.PrepareResult{} })
 	env.addPrepare(3, true, makeState(wire.Version{}.NextSlot(), 2, requesttable.Table{}))
 	if result, err := env.runWrite(Request{IsUnconditional: true}); err != nil || result.Outcome != requesttable.Applied || result.ETag.Counter != 2 {

@@ -52,6 +52,15 @@ func TestStoreBelowThePromiseIsRefusedAndLeavesNothing(t *testing.T) {
 	}
 }
 
+func TestSharedPromiseRefusesAnEarlierEdit(t *testing.T) {
+	f := startBallotFixture(t)
+	edit := newEditStore(f.callAsClient(newPrepare(1)).Promise, 1)
+	query := newPrepare(2)
+	query.Kind = wire.KindQuery
+	f.callAsClient(query)
+	f.requirePreempted(edit)
+}
+
 func TestStoreRaisesThePromiseToItsHighestRound(t *testing.T) {
 	f := startBallotFixture(t)
 	store := newEditStore(newBallot(4, 7), 1)
