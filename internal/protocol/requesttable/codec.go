@@ -1,15 +1,20 @@
 package requesttable
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // formatNumber is the first byte of an encoded table. docs/conditional-writes.md has the layout.
 const formatNumber = 1
+
+// minEntryBytes is the size of an ID and two varints.
+const minEntryBytes = 10
 
 // ErrMalformed means that bytes are not an encoded table.
 var ErrMalformed = errors.New("malformed request table")
@@ -74,6 +79,11 @@ func selectForm(previous, etag *wire.Version) uint64 {
 	return formNewChain
 }
 
+// MayContainID is false only if the encoded table has no entry with id. It costs far less than Decode.
+func MayContainID(encoded []byte, id uint64) bool {
+	return bytes.Contains(encoded, binary.BigEndian.AppendUint64(nil, id))
+}
+
 // Decode is the inverse of Encode.
 func Decode(encoded []byte) (Table, error) {
 	var table Table
@@ -88,6 +98,7 @@ func Decode(encoded []byte) (Table, error) {
 		position.Counter = d.readUvarint()
 		position.Sequence = d.readUvarint()
 	}
+	table.Entries = slices.Grow(table.Entries, min(len(d.remaining)/minEntryBytes, MaxEntryCount))
 	var entry Entry
 	for len(d.remaining) > 0 && len(table.Entries) < MaxEntryCount {
 		entry = d.readEntry(entry)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -130,7 +131,9 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 	t.setGoal(arguments)
 	if isNew {
 		t.coverIfReached(q.now, state.Highest.Position())
-		q.findEntries([]*ticket{t}, q.lastStore.version, q.lastStore.encoded)
+		if requesttable.MayContainID(q.lastStore.encoded, t.requestID) {
+			q.findEntries([]*ticket{t}, q.lastStore.version, q.lastStore.encoded)
+		}
 	}
 	t.finishIfDecided(state.Committed)
 	q.storeAnnouncement(t, arguments)
