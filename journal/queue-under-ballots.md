@@ -33,6 +33,30 @@ The record therefore kept its shared ballots, and each of those Prepares preempt
 The late ticket was a wrong guess about the slow bursts. The rule stays, because a ticket and a Store can take different transports.
 The cause was a member that had promised another writer. It refused the batch, got no Commit, and kept 160 tickets whose calls had returned. With two liars, the next batch needed that member.
 
+## Bursts
+
+These use ten server processes at 2 to 30 ms, of which two lie or are silent. The two gateways run in the benchmark's process.
+
+| Benchmark | Machine and build | Median | Worst |
+|---|---|---|---|
+| `GatewayBursts`: 200 PATCHes | Idle, 32 cores, three runs of ten bursts at 1a50f77, which had no invitations | 0.17 to 0.23 s | 0.45 s |
+| `GatewayBursts`: 200 PUTs | The same, before members retired the tickets of a refused Store | 0.13 to 0.26 s | 1.05 s |
+| The same, beside stale liars only | Two cores, 72 bursts, after that change | 0.33 to 0.38 s | 0.66 s |
+| `ConcurrentPatches`: 200 clients, 100 B | Ten cores, five bursts for each fault, with invitations | 0.18 and 0.24 s | 0.24 s |
+| The same, 1 KB | | 0.59 and 0.69 s | 0.80 s |
+
+## Sustained patches on a starved host
+
+Each column is one run of a reduced `SustainedPatches` with entries of 100 B, on two cores: 50 clients send 80 patches and 60 reads a second for 25 s.
+
+| | 0.4.0 | A member decodes the last table for each new ticket | It first searches the encoded table for the ID |
+|---|---|---|---|
+| CPU seconds of all processes | 50 | 69 | 40 |
+| Patch p50; p99, in ms | 436; 680 | Calls timed out once the table was full. | 146; 325 |
+| The list's read p99 over its network limit | 2.8 | | 5.5 |
+
+The reads are worse than in 0.4.0 here, and the cause is not established. The record gets more versions each second, and a write-back also needs the request table of about 12 KB.
+
 ## A client with a bad link
 
 One client process that lost 40% of its packets raised the p99 of two healthy processes on the same hot records from 0.2 s to seconds (writes-7). Each row is one run of that soak.
