@@ -45,8 +45,8 @@ It does clear the mark for a redacted resource, because the source withholds tha
 A write that replaces a list without naming its version erases the provenance, and with it the mark, until the source's next import.
 Such a write can equally drop any imported entry. Keeping the mark would need a read before every such write.
 
-Import does not mark the lists that an unfinished run has yet to reach, or the chart of a patient whose identity is in doubt. The first are as current as
-before that run, and the resources that the second lacks may be another person's.
+Import does not mark the lists that an unfinished run has yet to reach, or a chart that an unbound patient only claims. The first are as current as
+before that run, and the resources that the second lacks may be another person's. It does mark a bound chart that has missed an export; see bug-list-that-missed-an-export-reads-as-complete.md.
 
 A read of a marked list costs no more than an ordinary one. These are medians of 21 reads, with the reader and ten servers on three cores:
 

@@ -178,7 +178,7 @@ func (s *bindingStage) loadCases(
 func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, cases []*patientCase) error {
 	var tasks []bulk.Task
 	for _, current := range cases {
-		if len(current.stored.Gaps) > 0 {
+		if len(current.stored.Gaps)+len(current.stored.MarkedKeys) > 0 {
 			s.addShard(&s.gapShards, plan.GetPatientShard(current.patient))
 		}
 		base, isUnbound := s.computeBase(current), s.takeUnbindRequest(current)

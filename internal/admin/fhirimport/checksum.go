@@ -29,7 +29,7 @@ func ComputeChecksum(ctx context.Context, source *plan.Plan) (*bulk.Checksum, er
 			},
 		})
 		if merged.NeedsMark {
-			merged.Record = new(merge.MarkIncomplete(source.Options.Source, wire.Version{}, envelope.Plaintext{}))
+			merged.Record = new(merge.MarkIncomplete(source.Options.Source, true, wire.Version{}, envelope.Plaintext{}))
 		}
 		if merged.Record != nil && !bulk.IsStateKey(list.Key) {
 			checksum.AddRecord(envelope.Plaintext{Key: list.Key, Value: merged.Record.Value})

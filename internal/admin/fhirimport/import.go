@@ -126,6 +126,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 		r.bindings.storeBindings,
 		r.bindings.reportBindingConflicts,
 		func(ctx context.Context) error { return r.mergeLists(ctx, passChanges) },
+		r.bindings.updateGapMarks,
 		r.scanLegacyLists,
 		r.deleteExpiredParts,
 	} {

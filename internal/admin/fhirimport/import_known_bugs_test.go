@@ -76,13 +76,3 @@ func (c *testCluster) checkListsUnlessReported(next testImport, expected string)
 		c.CheckLists(expected)
 	}
 }
-
-func TestKnownBugListThatMissedAnExportReadsAsComplete(t *testing.T) {
-	knownbug.ExpectFailure(t, "bindings-6", `expected it to be marked as incomplete`, func(t *testing.T) {
-		c := newChartOfA(t)
-		c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1940), formatAllergy("b", 0, "latex")), identityReason)
-		if record, err := c.Records.Read(t.Context(), formatKey(0)); err != nil || !record.IsIncomplete() {
-			t.Errorf("the list has %q, error %v; expected it to be marked as incomplete", c.ListCodes(formatKey(0)), err)
-		}
-	})
-}

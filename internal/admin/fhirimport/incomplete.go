@@ -3,8 +3,15 @@ package fhirimport
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -21,14 +28,86 @@ func (b *batch) markIncompleteLists(ctx context.Context) error {
 		}
 	}
 	return b.runForEach(ctx, lists, func(ctx context.Context, list *listUpdate) error {
-		addMark := func(current records.Record) (envelope.Plaintext, error) {
-			marked := merge.MarkIncomplete(b.source.Name, current.Version, bulk.GetPlaintext(current))
-			marked.Writer = cmp.Or(marked.Writer, b.Identity.ID)
-			return marked, b.checkRun(ctx)
-		}
-		_, err := bulk.RetryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) {
-			return b.Records.Update(ctx, list.Key, addMark)
-		})
-		return err
+		return b.writeMark(ctx, list.Key, b.source.Name, true)
 	})
+}
+
+// writeMark sets or clears the mark of owner on the list with key, unless the record needs no change or is no list.
+func (r *importRun) writeMark(ctx context.Context, key, owner string, isIncomplete bool) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.GetTimeout())
+	defer cancel()
+	changeMark := func(current records.Record) (envelope.Plaintext, error) {
+		record := bulk.GetPlaintext(current)
+		isList := !current.Exists() || fhir.ParseBundle(record.Value) != nil
+		if provenance.Decode(record).IsIncomplete(owner) == isIncomplete || (isIncomplete && !isList) {
+			return record, bulk.ErrUnchanged
+		}
+		record = merge.MarkIncomplete(owner, isIncomplete, current.Version, record)
+		record.Writer = cmp.Or(record.Writer, r.Identity.ID)
+		return record, r.checkRun(ctx)
+	}
+	_, err := bulk.RetryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) {
+		return r.Records.Update(ctx, key, changeMark)
+	})
+	if errors.Is(err, bulk.ErrUnchanged) || errors.Is(err, records.ErrUndecryptable) {
+		return nil // nobody can read a record that does not decrypt
+	}
+	return err
+}
+
+// updateGapMarks marks the lists that have missed an export, and clears the marks of closed gaps.
+// It follows the merge, because only that supplies the resources of a closed gap.
+func (s *bindingStage) updateGapMarks(ctx context.Context) error {
+	if s.options.IsDryRun {
+		return nil
+	}
+	return runShardTasks(ctx, s.options.Options, func(shard int) (shardTask, error) {
+		if !s.gapShards.HasShard(shard) && !s.conflictShards.HasShard(shard) {
+			return nil, nil
+		}
+		return func(ctx context.Context) (int, error) {
+			return s.shards[shard].encodedBytes, s.updateShardMarks(ctx, shard)
+		}, nil
+	})
+}
+
+// updateShardMarks records a key before it marks that list, and forgets the key only after it has cleared the mark.
+// So the next command finishes the work of an interrupted one.
+func (s *bindingStage) updateShardMarks(ctx context.Context, shard int) error {
+	bindings, err := s.storeMarkedKeys(ctx, shard, func(binding identity.Binding) []string {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(binding.MarkedKeys, binding.ListIncompleteKeys()))))
+	})
+	if err != nil {
+		return err
+	}
+	for _, patient := range slices.Sorted(maps.Keys(bindings)) {
+		owner := fmt.Sprintf("%s/%x", s.source.Name, patient)
+		incompleteKeys := bindings[patient].ListIncompleteKeys()
+		for _, key := range bindings[patient].MarkedKeys {
+			if err := s.writeMark(ctx, key, owner, slices.Contains(incompleteKeys, key)); err != nil {
+				return bulk.DescribeRecordError(key, err)
+			}
+		}
+	}
+	_, err = s.storeMarkedKeys(ctx, shard, identity.Binding.ListIncompleteKeys)
+	return err
+}
+
+// storeMarkedKeys sets the MarkedKeys of each binding of shard to the result of listKeys, and returns the bindings.
+func (s *bindingStage) storeMarkedKeys(
+	ctx context.Context, shard int, listKeys func(identity.Binding) []string,
+) (bindings bindingMap, err error) {
+	err = s.updateShard(ctx, shard, func(stored *ledgerShard) error {
+		bindings = stored.Bindings
+		result := bulk.ErrUnchanged
+		for patient, binding := range bindings {
+			if keys := listKeys(binding); !slices.Equal(keys, binding.MarkedKeys) {
+				binding.MarkedKeys = keys
+				bindings[patient] = binding
+				result = nil
+			}
+		}
+		return result
+	})
+	return bindings, err
 }

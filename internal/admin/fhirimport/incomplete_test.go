@@ -222,6 +222,27 @@ func TestSubsettedResourceWithoutItsSubjectIsRefused(t *testing.T) {
 	c.checkRefusal(c.newImport("north", formatDispense(`,"status":"completed","meta":{"tag":[{"code":"SUBSETTED"}]}`)), "SUBSETTED")
 }
 
+func TestListThatMissedAnExportIsIncompleteUntilItHasThatExport(t *testing.T) {
+	c := newChartOfA(t)
+	renamed := c.newImport("north", formatPatient(0, "B", 1940), formatAllergy("b", 0, "latex"), formatCompleteDispense("d"))
+	c.killBeforeWrite(renamed, dispenseKey)
+	conflicts := c.checkConflicts(renamed, identityReason)
+	c.checkMark(formatKey(0), true)
+	c.checkMark(dispenseKey, true)
+	later := c.newImport("north", formatAllergy("c", 0, "egg"))
+	c.checkConflicts(later.resolveConflicts(merge.ConfirmIdentity, conflicts...), merge.ReasonOutOfDate)
+	c.checkMark(formatKey(0), true)
+	c.checkConflicts(renamed)
+	c.checkMark(formatKey(0), false)
+	c.checkDispenses("d")
+	c.checkUndo("north-4", 1)
+	c.checkMark(formatKey(0), true)
+	c.checkUndo("north-3", 1)
+	c.checkUndo("north-2", 0)
+	c.checkMark(formatKey(0), false)
+	c.checkDispenses("")
+}
+
 func TestNoInterfaceServesAnIncompleteListAsAnOrdinaryOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

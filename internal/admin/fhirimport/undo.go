@@ -88,6 +88,7 @@ func (r *importRun) executeUndo(ctx context.Context) error {
 		vacateCharts,
 		func(ctx context.Context) error { return r.mergeLists(ctx, passChanges) },
 		r.bindings.revertBindings,
+		r.bindings.updateGapMarks,
 		r.bindings.reportBindingConflicts,
 	} {
 		if err := phase(ctx); err != nil {

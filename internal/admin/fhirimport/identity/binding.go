@@ -78,6 +78,8 @@ type Binding struct {
 	SourceID string     // the patient's ID at the source; empty if only a ledger has mentioned the patient
 	History  []Revision // of the runs that can be undone; oldest first
 	Gaps     []Gap
+	// MarkedKeys are the lists that may be marked as incomplete because of Gaps. No undo reverts them.
+	MarkedKeys []string
 }
 
 // Claim is what one import says about one patient.
@@ -207,7 +209,9 @@ func (b *Binding) ForgetRuns(firstRunNumber int64) {
 }
 
 // IsEmpty reports whether the binding says no more than its absence.
-func (b Binding) IsEmpty() bool { return b.Equal(State{}) && len(b.History)+len(b.Gaps) == 0 }
+func (b Binding) IsEmpty() bool {
+	return b.Equal(State{}) && len(b.History)+len(b.Gaps)+len(b.MarkedKeys) == 0
+}
 
 // IsIdentical reports whether b and other are stored alike.
 func (b Binding) IsIdentical(other Binding) bool {

@@ -59,6 +59,18 @@ func (g Gap) IsClosedBy(coverage Coverage) bool {
 // HasOpenGap reports whether the patient's chart may lack resources of an export.
 func (b Binding) HasOpenGap() bool { return slices.ContainsFunc(b.Gaps, Gap.isOpen) }
 
+// ListIncompleteKeys returns the sorted keys of the bound chart's lists that may lack resources of an export.
+// The Patient list is not among them, because writing that record would change what the chart admits.
+func (b Binding) ListIncompleteKeys() (keys []string) {
+	types, _ := b.SummarizeGaps()
+	for _, resourceType := range types {
+		if b.ChartID != "" && resourceType != "Patient" && resourceType != "Medication" {
+			keys = append(keys, "Patient/"+b.ChartID+"/"+resourceType)
+		}
+	}
+	return keys
+}
+
 // SummarizeGaps returns the types of the open gaps. If repeating some runs closes all, it also returns their numbers.
 func (b Binding) SummarizeGaps() (types []string, runNumbers []int64) {
 	isRepeatable := true

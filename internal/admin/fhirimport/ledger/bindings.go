@@ -31,10 +31,11 @@ type member struct {
 
 // Binding ties one patient of a source to a chart.
 type Binding struct {
-	State    bindingState
-	SourceID string
-	History  []bindingRevision
-	Gaps     []gap
+	State      bindingState
+	SourceID   string
+	History    []bindingRevision
+	Gaps       []gap
+	MarkedKeys []string
 }
 
 type bindingState struct {
@@ -147,19 +148,21 @@ func DecodeBindings(bindings map[uint64]Binding) map[fhir.SourcePatient]identity
 
 func encodeBinding(value identity.Binding) Binding {
 	return Binding{
-		State:    encodeBindingState(value.State),
-		SourceID: value.SourceID,
-		History:  ConvertSlice(value.History, encodeBindingRevision),
-		Gaps:     ConvertSlice(value.Gaps, encodeGap),
+		State:      encodeBindingState(value.State),
+		SourceID:   value.SourceID,
+		History:    ConvertSlice(value.History, encodeBindingRevision),
+		Gaps:       ConvertSlice(value.Gaps, encodeGap),
+		MarkedKeys: value.MarkedKeys,
 	}
 }
 
 func decodeBinding(stored Binding) identity.Binding {
 	return identity.Binding{
-		State:    decodeBindingState(stored.State),
-		SourceID: stored.SourceID,
-		History:  ConvertSlice(stored.History, decodeBindingRevision),
-		Gaps:     ConvertSlice(stored.Gaps, decodeGap),
+		State:      decodeBindingState(stored.State),
+		SourceID:   stored.SourceID,
+		History:    ConvertSlice(stored.History, decodeBindingRevision),
+		Gaps:       ConvertSlice(stored.Gaps, decodeGap),
+		MarkedKeys: stored.MarkedKeys,
 	}
 }
 

@@ -87,16 +87,16 @@ func (m *merger) foldUnstoredResources() bool {
 	return true
 }
 
-// MarkIncomplete returns the successor of a record that says that it lacks resources of source. That write is
-// no edit and changes no base, so it needs no Intent.
-func MarkIncomplete(source string, version wire.Version, record envelope.Plaintext) envelope.Plaintext {
+// MarkIncomplete returns the successor of a record with or without the mark of owner, which is a source or one
+// of its patients. That write is no edit and changes no base, so it needs no Intent.
+func MarkIncomplete(owner string, isIncomplete bool, version wire.Version, record envelope.Plaintext) envelope.Plaintext {
 	m := newMerger(Input{Version: version, Record: record})
 	if version.IsZero() {
 		record = newEmptyList()
 		m.provenance.IsImported = true
-		m.provenance.SetMark(source, 0) // an imported list without any mark would count as a legacy one
+		m.provenance.SetMark(owner, 0) // an imported list without any mark would count as a legacy one
 	}
-	m.provenance.SetIncomplete(source, true)
+	m.provenance.SetIncomplete(owner, isIncomplete)
 	return m.provenance.AttachToSuccessor(record, version)
 }
 
