@@ -64,3 +64,20 @@ A model-run tester of the real commands then found five more ways to mix two per
 - The undo of a move from before bindings returned entries to a chart that had got another person (bindings-13). It is now refused.
 
 A name that a client had added also made an upgraded ledger lose its person, which blocked a correct map (bindings-10).
+
+`TestNoChartMixesTwoPersons` passed the 50,000 seeds from 400000 on, before the fixes of bindings-6, -10, -12 and -13. With ballots, the fuzzer of the real commands passed 304 of 306 seeds.
+In one, its operator did not expect a documented refusal. The other is [an open bug](bug-dry-run-omits-a-minority-write.md).
+
+## Cost
+
+A first import of 200,000 records of 2 KB, one for each patient, with the importer and nine servers on ten cores:
+
+| Build | Records/s | Importer's CPU seconds | Peak MiB |
+|---|---|---|---|
+| Release 0.4.0, three runs | 4,372 to 4,729 | 177 to 191 | 413 |
+| The commit before bindings, one run | 4,364 | 198 | 413 |
+| With bindings, one run | 3,707 | 237 | 415 |
+| With bindings and ballots, three runs alternating with 0.4.0 | 6,303 to 6,734 | 149 to 152 | 415 |
+| The same with one million records and the servers' files in memory, one run | 7,313 | 709 | 414 |
+
+An earlier pair of runs gave 3,741 for 0.4.0 and 2,658 with bindings. Bindings add a read for each new patient and two conditional writes for each shard. By themselves they lower a first import's rate by about 15%.
