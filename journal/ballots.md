@@ -122,3 +122,6 @@ The load generator's p99 lag was 13 ms in the first run of 0.4.0, 5 ms in the se
 
 We also tried to learn the members' inspections from replies that arrive after a read has ended. In three alternated runs of `hot-mixed-edited` on five cores, the read p99 was 59.3, 44.6 and 51.7 ms for 0.4.0,
 42.5, 49.9 and 48.8 ms without that change, and 46.0, 45.4 and 43.8 ms with it. The load generator's p99 lag was 1 to 10 ms. The share of reads with a second round did not fall (3.7 to 4.6% against 4.3 to 5.1%), so we dropped the change.
+
+In `hot-mixed`, whose record usually has no request table, the slow reads return versions of shared ballots, to which neither change applies. About three quarters of the reads above 42 ms needed a new acknowledgement window.
+Early renewal for shared ballots gave a read p99 of 49.8, 58.4 and 58.1 ms, against 58.1, 54.9 and 63.6 ms without it and 52.7, 66.6 and 48.3 ms for 0.4.0. On five cores of a busy machine that is within the noise, so it is not included.
