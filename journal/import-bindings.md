@@ -53,7 +53,7 @@ Bindings store hashes of names and birth dates. They are in encrypted records, a
 ## Evidence
 
 The tests that scripted the withholding of resources became the histories in `testdata/bindings`. Each runs with an exact dry run before every command,
-and again with every command killed after each number of writes. Ten rules were broken once each, and a test failed each time.
+and again with every command killed after each number of writes. Ten rules were broken once each, and a test failed each time. An eleventh, the check of the charts after a kill, went unnoticed; its test was made stricter, and fails now.
 
 A model-run tester of the real commands then found five more ways to mix two persons, none of which the model draws:
 
