@@ -299,7 +299,7 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 
 A model-run reviewer, which had written none of the changes, compared the test names of 26edd99 with the present ones. It read the changed lines of every test function that remains,
 and those of the checkers. No existing scenario file changed. For the deleted tests of identity, it read the author's mapping to their successors, the successors' runner and the histories of confirmations,
-but not each deleted test. Every restored check passes, so none had hidden a bug. Nobody else has checked the restorations, which only add or narrow checks.
+but not each deleted test. Every restored check passes, so none had hidden a bug. Nobody else has checked the restorations, which only add checks or narrow exemptions.
 
 ### Checkers
 
@@ -311,10 +311,11 @@ but not each deleted test. Every restored check passes, so none had hidden a bug
 | Simulator: deleted auxiliary registers | They are exempt from the checks of stale reads and exclusions. | Accepted. The exemption needs the map that deletes them, and never covers a record. |
 | Simulator: `checkGap` and `checkDescent` skip a lost version | The invariants are new. | Accepted. They use the existing rule for writes that no correct server holds, and the history is still checked. |
 | Simulator: `hasEnoughSources` also needs sources of terms | The administrator may run `recover` in more states. | **Weaker for progress**, and required: without terms a server gets no floor. |
-| Simulator: an import of 0.1.0 that an effective edit expected counts as written | A base can take effect without a read. | As strict. It adds a write that was made, and only for counter 0. |
+| Simulator: an abandoned write or import counts as written if it is the base of an effective edit | A base can take effect without a read. | As strict. It adds only a write that was made. |
 | Simulator: repeated requests and `ErrEntryEvicted` | The checks are new. Any eviction or generation of the record excuses the error, and a second effect of a request without one ETag. | **Wider than the manual, and left.** The manual excuses only the eviction of that request's entry. `checkDescent` covers each entry above the horizon within a generation. Across `settle` and `recover`, only scripts check request IDs. |
 | The harness's crashing writer, and its "expected absent" | They use the product's Prepare, and the condition of `If-None-Match: *`. | As strict |
 | 776 mutations that no seed caught | [Retired](retired-mutations.md), with their tests kept | **Weaker, by decision.** Nothing shows any longer that each of those tests fails without its rule. |
+| Four new mutations of ballots (d590a08) | Only a named test must catch each. | **Weaker, and left.** The seeds are no evidence for those rules. |
 | The race detector in CI | The tests of the audit log and of the gateway's limits had moved to packages that it omitted. | **Weaker. Restored** |
 
 ### Writes, repair and access
@@ -323,8 +324,10 @@ but not each deleted test. Every restored check passes, so none had hidden a bug
 |---|---|---|
 | `TestSettleWritesNothingUnlessAWriteQuorumEnforcesTheSuspension` | Its member withholds the map, and nothing required the suspension to end. | **Weaker. Restored** as far as possible. Without a quorum the failed command cannot end the suspension, so its repetition must. |
 | `TestRollingUpgradeIsLinearizable` (0316527) | One record may have its old value or its interrupted proposal. | Accepted. The old expectation was wrong, because agents complete such a write. No third value passes, and the old one must not return. |
+| `TestUpgradeToBallotsIsLinearizable` (93b5044) | It failed when it was slow, and now has the same check. | The reviewer's own change, for the same reason. `TestReleasedRecordsAreEditedInBallots` had skipped that record, and now checks it too. |
 | `TestStaleVersionMatchesNothingAfterRecover` (f00281d) | An HTTP write may get 504 instead of 412 after the recovery. | Accepted. The write now has an ID, and the recovery may have lost a copy of it. Reads, the Go client and the commands must still get a conflict, and the value and version must be unchanged. |
 | `TestCrashedWriterWithoutATicketDelaysOthersBriefly` | It allows 150 ms, and its predecessor allowed 100 ms. | **Weaker**, and required: a turn is protected for 100 ms. |
+| `TestWriterThatReachesFewMembersBlocksNoOther` | It allows a wait of 1.5 s, and at first allowed 3 s. | Stricter |
 | Tests of servers without inspections or suspensions, and of staged revocation lists; the legacy servers of a third of the seeds (ecd3155) | Deleted with the code for programs before 0.4.0 | Accepted. Their counterparts with current servers remain. **The agent's wait of 2.2 s has lost its mutation.** |
 | The durability tests of two releases | They run against 0.4.0. | As strict. The data of all four releases is still opened. |
 | Three seeds of `TestKnownFailingSeeds` (abaf4ff) | They no longer reproduce. | Accepted. simulator-38 and simulator-39 each keep a scripted expected failure. |
@@ -332,7 +335,7 @@ but not each deleted test. Every restored check passes, so none had hidden a bug
 | Tests of cutoffs and readmission | Replaced or reversed | Stricter: a revocation covers certificates of any date. |
 | `TestRestartedServerRefusesARevokedAgent` | An ordinary test, under ballots | Stricter. **The bug remains until the activation, and that case has no expected failure.** |
 | Tests that recreate a deleted record | They pass its version, and the zero version must conflict. | Stricter |
-| `TestRepairScriptsPassWithBallots` | It repeats 196 scripts with ballots. | No script is weaker. **Thirteen scripts, and those that pause at the old proposer's steps, run only without ballots.** They need successors before that proposer is deleted. |
+| `TestRepairScriptsPassWithBallots` | It repeats 196 scripts with ballots. | No script is weaker. **Thirteen scripts, and those that pause at the old proposer's steps, run only without ballots.** They need successors before that proposer is deleted. With ballots, twelve of them fail an assertion of their own, and none has a violation of the checker. The two that offer a dropped version to `settle` or `recover` end with the right version once that assertion is skipped. |
 
 ### Gateway and audit log
 
@@ -357,6 +360,8 @@ but not each deleted test. Every restored check passes, so none had hidden a bug
 | `TestConfirmationRespectsKeepStored`, `TestEditedMedicationOfAnUndoneConfirmationIsAConflict` | No successor | Accepted. Import no longer keeps a resource for a later release. |
 | The tests that replace a value which is no Bundle, and undo that | Replaced by `TestNoResolutionReplacesAValueThatIsNoBundle` | Stricter: the value is never replaced. |
 | The operator's model | It predicts bindings. It skips the overlapping backup while an unbound chart has a client's Patient. | As strict on the final charts, but **slightly narrower** for restores |
+| `TestKilledConfirmationCanBeUndoneAndAdmitsNoThirdPerson`, `TestNothingAfterAKilledSwapMixesTwoPersons` (8442ccc) | A complete export replaced the incremental one after each kill. | **Weaker. Restored.** A complete export can remove the entries that they look for. Import must refuse the incremental one, or keep the persons apart. |
+| `TestChartNeverTakesAnAllergyOfAnotherPerson` | It writes the old list itself if restore refuses to. | As strict |
 | `killAfterWrites` | Its import has one worker. | **Slightly narrower, and left.** Each kill is now reproducible. `TestKilledImportsBesideEditsLoseNothing` is unchanged. |
 | `TestByzantineServersChangeNoCountOrBackup` | It no longer verified the backup's file. | **Weaker. Restored** |
 | The helpers allow a gap between exports | Tests of other rules would be refused. | As strict. `coverage_test.go` tests the refusal. |
@@ -364,12 +369,12 @@ but not each deleted test. Every restored check passes, so none had hidden a bug
 
 ### The testers' scripts
 
-These scripts are not in the repository. Copies of them were adapted to the fixes.
+These scripts are not in the repository. Copies of them were adapted to the fixes. With all adaptations merged, the 24 scripts for 0.4.0's faults passed at 04de0af, on clusters without ballots.
 
 | Script | Change | Verdict |
 |---|---|---|
 | Most scripts of import and of the gateway | They pass `--allow-gap` or `--since`, send a request ID, or match the new reasons. | Required. Unadapted scripts can pass only because their second import is refused. |
-| `readme-record-blocks-import` | Not adapted | **It could not fail**, because it searched for the reason `not-a-bundle`. The reviewer's copy requires the added entry. |
+| `readme-record-blocks-import` | Not adapted | **It could not fail**, because it searched for the reason `not-a-bundle`. It also ends early, because the README no longer has that example. The reviewer's copy requires the added entry if the example returns. |
 | `removed-site-keeps-access`, `restart-repeats-rotated-audit-entries` | The write must be refused, and the log must have exactly 100 entries. | Stricter |
 | `expired-https-certificate-is-ready` | The caller also trusts the first certificate. | As strict. An expired certificate still fails its handshake. |
 | Four scripts of restores, and two of identity | They follow the suspension, the confirmation and the refusal to replace a value. | Accepted. Their final checks are unchanged. |
