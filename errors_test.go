@@ -104,6 +104,7 @@ func testContextCauseIsNoOutcome(t *testing.T, config maskstore.Config) {
 const largeValueBytes = 200_000
 
 // cancelingConn calls cancel as soon as the client has begun to send a large value.
+// It drops the rest of the value, because a Store that completes before the cancellation is noticed rightly succeeds.
 type cancelingConn struct {
 	net.Conn
 	cancel       func()
@@ -113,6 +114,7 @@ type cancelingConn struct {
 func (c *cancelingConn) Write(data []byte) (int, error) {
 	if c.writtenBytes.Add(int64(len(data))) > largeValueBytes/2 {
 		c.cancel()
+		return len(data), nil
 	}
 	return c.Conn.Write(data)
 }
