@@ -73,7 +73,7 @@ Each of the first six was repeated, and passed with its trigger left out. writes
 | writes-2 | Before the activation, a patch with an ID was refused, and a later copy took effect. | The old protocol does not record refusals. | Open |
 | writes-3 | A PUT whose caller had closed its connection erased a later conditional edit. | The gateway repeated an open proposal in a new ballot without its guard. | Fixed in c57ecc9 |
 | writes-4 | A patch whose command had timed out and exited overwrote a later conditional edit. | Another writer used the announcements of its earlier turn in a new ballot. | Fixed in c57ecc9 |
-| writes-5 | A failed `Put` replaced a later, acknowledged `Put`. The history is linearizable, but the later value was never visible. | A plain write accepts a replacement that was abandoned before it began. | Open |
+| writes-5 | A failed `Put` replaced a later, acknowledged `Put`. The history is linearizable, but the later value was never visible. | A plain write accepts a replacement that was abandoned before it began. | Fixed in fb1a4e7, after this check |
 | writes-6 | With three nearly full disks, a refused edit made a record with an interrupted write unreadable until space was freed. | A read's empty ballot could not use the reserve for write-backs. | Fixed in 44b24f2 |
 | writes-7 | One client with 40% packet loss raised the p99 of the other clients from 0.24 s to between 4.2 and 6.8 s, in three periods at 1d55897. The old protocol was slower still. | Probably that client keeps its turns by renewals. This was not verified. | Not tested again |
 

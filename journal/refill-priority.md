@@ -26,3 +26,16 @@ The chosen rule counts work instead of time, so it needs no timer. At most 256 c
 | With priorities | A median of 12.1 s, and at most 12.9 s |
 
 `TestRepeatedRefillsYieldToAnotherServer` checks the bound on a liar, and `TestIdleAgentPacesNoRefill` the other half.
+
+## The soak
+
+The unchanged `scenarios/soak-conditional.toml` ran once, on b086a7b with ballots as the default, and **failed**. It had ten cores of a busy machine, and used nine of them on average.
+
+| Check | Result |
+|---|---|
+| History | 15,394,433 operations, no violation |
+| Wiped servers | All 34 became active, in a median of 14.0 s and at most 21.7 s |
+| Failed operations | 902 writes and no read. The samples are timeouts on the hottest record. |
+
+So the throttled refills are gone. The cause of the failed writes is not established. The cores were nearly saturated, and that commit still decoded a whole request table for each ticket, which 80cf246 fixed.
+But the writers of a hot record now also take turns, which limits their rate. The soak must run again on more cores.
