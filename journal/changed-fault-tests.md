@@ -328,6 +328,7 @@ but not each deleted test. Every restored check passes, so none had hidden a bug
 | `TestStaleVersionMatchesNothingAfterRecover` (f00281d) | An HTTP write may get 504 instead of 412 after the recovery. | Accepted. The write now has an ID, and the recovery may have lost a copy of it. Reads, the Go client and the commands must still get a conflict, and the value and version must be unchanged. |
 | `TestCrashedWriterWithoutATicketDelaysOthersBriefly` | It allows 150 ms, and its predecessor allowed 100 ms. | **Weaker**, and required: a turn is protected for 100 ms. |
 | `TestWriterThatReachesFewMembersBlocksNoOther` | It allows a wait of 1.5 s, and at first allowed 3 s. | Stricter |
+| `testCanceledProposalIsOnlyUnknown` (d2538be) | Its connection drops the rest of the value after the cancellation. | As strict. No assertion changed, and a Store that completes may rightly succeed. |
 | Tests of servers without inspections or suspensions, and of staged revocation lists; the legacy servers of a third of the seeds (ecd3155) | Deleted with the code for programs before 0.4.0 | Accepted. Their counterparts with current servers remain. **The agent's wait of 2.2 s has lost its mutation.** |
 | The durability tests of two releases | They run against 0.4.0. | As strict. The data of all four releases is still opened. |
 | Three seeds of `TestKnownFailingSeeds` (abaf4ff) | They no longer reproduce. | Accepted. simulator-38 and simulator-39 each keep a scripted expected failure. |
