@@ -2,7 +2,6 @@ package records
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
@@ -84,9 +83,7 @@ func (w *write) computeStoredRequestID() uint64 {
 // evaluateRequest is the proposer.Change of a request that depends on the record.
 func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 	current, err := w.openRecord(base)
-	// A replacement needs only the version, so import and restore can repair a value that does not decrypt.
-	replacesUndecryptable := w.readBase != nil && errors.Is(err, ErrUndecryptable)
-	if err != nil && !replacesUndecryptable {
+	if err != nil {
 		return proposer.Effect{}, err
 	}
 	if !w.Condition.holdsFor(current) {

@@ -51,8 +51,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, binaryPath string) *fixture {
-	// No agent runs, so nothing would supply the endorsements and floors that a map with ballots requires.
-	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0), OmitsBallots: true})
+	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0)})
 	f := &fixture{
 		TB:            t,
 		process:       c.Servers[0],

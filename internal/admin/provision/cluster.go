@@ -51,8 +51,7 @@ type Spec struct {
 	GroupSize      int // zero means the result of SelectGroupSize
 	PartitionCount int // zero means cluster.DefaultPartitionCount
 
-	// OmitsBallots creates the cluster with the write protocol of release 0.4.0, for tests of that protocol and of the upgrade.
-	OmitsBallots       bool
+	UsesBallots        bool // from the first epoch on, so that no program of release 0.4.0 can use the cluster
 	AllowsUnlistedSite bool // for the repair agents; see Issuer
 
 	GatewayListen        string // empty means DefaultGatewayListen
@@ -136,7 +135,7 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 		return nil, err
 	}
 	var ballotEpoch uint64
-	if !spec.OmitsBallots {
+	if spec.UsesBallots {
 		ballotEpoch = 1
 	}
 	m, err := cluster.SignMap(cluster.Map{

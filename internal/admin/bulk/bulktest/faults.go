@@ -2,12 +2,9 @@ package bulktest
 
 import (
 	"errors"
-	"math/rand/v2"
-	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -40,24 +37,12 @@ func (c *Fixture) LoseAllRecords() {
 	})
 }
 
-// WriteUndecryptableValue damages the record with key, by a value that is encrypted for another record ID.
+// WriteUndecryptableValue damages the record with key.
 func (c *Fixture) WriteUndecryptableValue(key string) {
-	StoreSealedValue(c.t, c.Connection.Coordinator, c.Connection.Keyring.GetRecordID(key), func(counter uint64) (wire.Version, []byte) {
-		return c.Connection.Keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: key})
-	})
-}
-
-// StoreSealedValue replaces a record that has no other writer with the result of seal, which gets the next counter.
-func StoreSealedValue(t *testing.T, connection *coordinator.Coordinator, id wire.RecordID, seal func(uint64) (wire.Version, []byte)) {
-	t.Helper()
-	prepared, err := connection.Prepare(t.Context(), id, register.PrepareOptions{Minimum: wire.RecordBallot{Nonce: rand.Uint64() | 1}})
-	RequireNoError(t, err)
-	version, value := seal(prepared.Base.Version.Counter + 1)
-	version.RecordBallot = prepared.Ballot
-	stored, err := connection.Store(t.Context(), id, register.StoreOptions{Version: version, Value: value})
-	if err != nil || !stored.IsStored {
-		t.Fatalf("Store returned %+v and %v, expected a stored version", stored, err)
-	}
+	_, err := c.Connection.Coordinator.Write(c.t.Context(), c.Connection.Keyring.GetRecordID(key), register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
+		return c.Connection.Keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: key}) // for another record ID
+	}})
+	RequireNoError(c.t, err)
 }
 
 // KilledProposer is the conditional.Environment of a process that is killed before it writes Record.
