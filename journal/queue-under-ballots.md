@@ -88,3 +88,8 @@ In three alternated runs on an idle machine with 32 cores, the write p99 of `hot
 Its write p99 is 112 to 114 ms, against 235 to 241 ms in 0.4.0. The queue plays no part, because these writes are uncontended.
 In three runs at a low rate, 18 to 19% of the Stores took more than one round beside a forging and a paused server. With only the paused one, 2% did.
 The probable cause, which is not verified: the liar completes the Prepare's write quorum, so the client lacks the latest inspection of the eighth correct member, and must confirm that member's acknowledgement in a new window.
+
+## The backoff after a failed Prepare
+
+A Prepare whose promises disagree waits for the silent members, for seconds after several failures. The backoff counted that wait as the attempt's duration, and allowed four times as much.
+In `TestAgentCompletesAnInterruptedAdvance`, a writer therefore slept for about 15 s after the fault had ended. Such an attempt now counts only its round time.

@@ -136,6 +136,8 @@ func (c *call) runAttempt() (*Result, error) {
 	case prepared.IsDeclined:
 		return c.handleDecline(prepared.Contention)
 	case !prepared.IsPromised:
+		// The rest of this Prepare was a wait for silent members, which must not lengthen the backoff.
+		c.contention.attemptStartedAt = c.env.Now().Add(-prepared.Contention.RoundTime)
 		return c.handleContention(prepared.Contention)
 	case prepared.Ballot.IsExclusive():
 		return c.writeExclusive(prepared)
