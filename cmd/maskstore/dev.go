@@ -51,7 +51,6 @@ server that exits. SIGINT or SIGTERM stops the cluster. A reopened cluster keeps
 	flags.IntVar(&faults, "faults", 2, "Byzantine servers that each group masks")
 	flags.IntVar(&options.GroupSize, "group-size", 0, "servers that store each record (default: 4*faults+2 if there are that many sites)")
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("the gateway's port; the other ports follow it, and 0 selects a free range (default %d)", defaultBasePort))
-	flags.BoolVar(&options.UsesBallots, "ballots", false, `create the cluster as it would be after "cluster finish-upgrade"`)
 	addTimeoutFlag(command, 10*time.Minute)
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))

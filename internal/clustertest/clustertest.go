@@ -19,12 +19,6 @@ import (
 // StartTimeout is how long a cluster may take to become active on a loaded machine.
 const StartTimeout = 2 * time.Minute
 
-// ballotsVariable names the environment variable that, unless it is empty, gives ballots to each new cluster of this build.
-const ballotsVariable = "MASKSTORE_TEST_BALLOTS"
-
-// UsesBallots reports whether that variable is set.
-func UsesBallots() bool { return os.Getenv(ballotsVariable) != "" }
-
 var (
 	binaryDirectory string
 	builds          sync.Map // command name or commit -> func() (string, error)
@@ -93,7 +87,6 @@ func Open(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
 	if options.Directory == "" {
 		options.Directory = filepath.Join(t.TempDir(), "cluster")
-		options.UsesBallots = options.UsesBallots || (options.BinaryPath == "" && UsesBallots())
 	}
 	if options.BinaryPath == "" {
 		options.BinaryPath = BuildBinary(t, "maskstore")

@@ -44,8 +44,8 @@ type Options struct {
 	// UsesPreferredGroupSize makes GroupSize default to that of "maskstore init". Tests leave it
 	// unset, because the smallest groups have the least slack.
 	UsesPreferredGroupSize bool
-	// UsesBallots is provision.Spec.UsesBallots. An existing cluster must have ballots already.
-	UsesBallots bool
+	// OmitsBallots is provision.Spec.OmitsBallots. An existing cluster keeps its write protocol.
+	OmitsBallots bool
 
 	// BasePort is the gateway's port; the other ports follow it. If it is zero, a new
 	// cluster uses DefaultBasePort. If both are zero, it reserves a free range.
@@ -108,10 +108,6 @@ func (c *Cluster) loadProcesses() error {
 		return err
 	}
 	c.clusterMap = store.Map()
-	if c.options.UsesBallots && !c.clusterMap.UsesBallots() {
-		const remedy = `omit the option, and run "maskstore cluster finish-upgrade"`
-		return OptionsError{fmt.Errorf("the cluster in %s was created without ballots; %s", c.options.Directory, remedy)}
-	}
 	for _, server := range slices.Concat(c.clusterMap.Servers, c.clusterMap.PreviousServers) {
 		if c.FindServer(server.ID) != nil {
 			continue

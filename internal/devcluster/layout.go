@@ -164,7 +164,7 @@ func create(options Options) (ports *PortRange, err error) {
 		return nil, fmt.Errorf("the cluster needs ports %d to %d; choose another base-port: %w", l.BasePort, l.BasePort+l.countPorts()-1, err)
 	}
 	spec := l.newSpec()
-	spec.UsesBallots = options.UsesBallots
+	spec.OmitsBallots = options.OmitsBallots
 	if err := provision.CreateCluster(options.Directory, spec); errors.Is(err, fs.ErrExist) {
 		return ports, fmt.Errorf("%s has no %s but is in use; choose a new directory: %w", options.Directory, layoutFileName, err)
 	} else if err != nil {

@@ -2,6 +2,7 @@ package records
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -83,7 +84,9 @@ func (w *write) computeStoredRequestID() uint64 {
 // evaluateRequest is the proposer.Change of a request that depends on the record.
 func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 	current, err := w.openRecord(base)
-	if err != nil {
+	// A replacement needs only the version, so import and restore can repair a value that does not decrypt.
+	replacesUndecryptable := w.readBase != nil && errors.Is(err, ErrUndecryptable)
+	if err != nil && !replacesUndecryptable {
 		return proposer.Effect{}, err
 	}
 	if !w.Condition.holdsFor(current) {

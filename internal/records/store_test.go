@@ -27,13 +27,25 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+type storeTest func(ctx context.Context, t *testing.T, openStore func() *Store)
+
 func TestStore(t *testing.T) {
-	files := must(config.LoadClient(clustertest.Start(t, devcluster.Options{PartitionCount: 16}).ClientConfigPath()))
-	for name, run := range map[string]func(context.Context, *testing.T, func() *Store){
+	runStoreTests(t, devcluster.Options{PartitionCount: 16}, map[string]storeTest{
+		"GrownValueIsReadOnlyWithMemory": testGrownValueIsReadOnlyWithMemory,
+	})
+}
+
+func TestStoreWithoutBallots(t *testing.T) {
+	runStoreTests(t, devcluster.Options{PartitionCount: 16, OmitsBallots: true}, map[string]storeTest{
 		"LargestValueLeavesNoSecondCopy":    testLargestValueLeavesNoSecondCopy,
 		"GrownValueIsReadOnlyWithMemory":    testGrownValueIsReadOnlyWithMemory,
 		"ValueUnderAnUnknownKeyIsCompleted": testValueUnderAnUnknownKeyIsCompleted,
-	} {
+	})
+}
+
+func runStoreTests(t *testing.T, options devcluster.Options, tests map[string]storeTest) {
+	files := must(config.LoadClient(clustertest.Start(t, options).ClientConfigPath()))
+	for name, run := range tests {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()

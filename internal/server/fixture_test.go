@@ -51,7 +51,8 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, binaryPath string) *fixture {
-	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0)})
+	// No agent runs, so nothing would supply the endorsements and floors that a map with ballots requires.
+	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0), OmitsBallots: true})
 	f := &fixture{
 		TB:            t,
 		process:       c.Servers[0],

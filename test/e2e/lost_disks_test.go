@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -184,8 +184,7 @@ func (c editedCluster) deleteWithoutKey(key string) {
 	id := keyring.GetRecordID(key)
 	version, stored, err := keyring.SealVersion(store.Map().ValueKeyID, id, wire.Version{Counter: 1 << 62, UnixNano: 1}, envelope.Plaintext{Deleted: true})
 	requireNoError(c.t, err)
-	_, err = connection.Write(c.t.Context(), id, register.WriteOptions{Version: version, Value: stored})
-	requireNoError(c.t, err)
+	bulktest.StoreSealedValue(c.t, connection, id, func(uint64) (wire.Version, []byte) { return version, stored })
 }
 
 func TestLaterBackupCarriesADeletionWithoutAKey(t *testing.T) {

@@ -55,7 +55,7 @@ func runWithEachProtocol(t *testing.T, test func(*testing.T, *devcluster.Cluster
 	t.Parallel()
 	for _, usesBallots := range []bool{false, true} {
 		t.Run(fmt.Sprint("ballots=", usesBallots), func(t *testing.T) {
-			test(t, clustertest.Start(t, devcluster.Options{UsesBallots: usesBallots}))
+			test(t, clustertest.Start(t, devcluster.Options{OmitsBallots: !usesBallots}))
 		})
 	}
 }
@@ -218,7 +218,7 @@ func testRepeatedPatchAppliesOnce(t *testing.T, cluster *devcluster.Cluster) {
 
 func TestLateRepetitionOfACreationIsRecognized(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{UsesBallots: true})
+	cluster := clustertest.Start(t, devcluster.Options{})
 	createRecord := func() {
 		t.Helper()
 		requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, "key", "first", "If-None-Match", "*", "Idempotency-Key", "a")
@@ -232,7 +232,7 @@ func TestLateRepetitionOfACreationIsRecognized(t *testing.T) {
 }
 
 func TestPlainWriterDoesNotStarveABurstOfPuts(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Options{UsesBallots: true})
+	cluster := clustertest.Start(t, devcluster.Options{})
 	config, err := maskstore.LoadConfig(cluster.ClientConfigPath())
 	requireNoError(t, err)
 	client, err := maskstore.Open(t.Context(), config)

@@ -11,7 +11,7 @@ import (
 
 func TestRequestFromBeforeTheUpgradeTakesEffectOnce(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{PartitionCount: 16})
+	cluster := clustertest.Start(t, devcluster.Options{PartitionCount: 16, OmitsBallots: true})
 	const patch = `[{"op":"add","path":"/-","value":"warfarin"}]`
 	sendCopies := map[string]func(){}
 	for _, method := range []string{http.MethodPut, http.MethodPatch} {

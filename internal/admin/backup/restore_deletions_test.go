@@ -149,7 +149,7 @@ func TestKeylessDeletionCoversARestoreDuringItsScan(t *testing.T) {
 func TestKeylessDeletionDecidesAnInterruptedFirstWrite(t *testing.T) {
 	t.Parallel()
 	_, _, newer := newKeylessDeletion(t)
-	target := startCluster(t, 1)
+	target := startClusterWithoutBallots(t, 1)
 	target.AbandonProposal(0, "warfarin")
 	target.restoreBackups(RestoreOptions{Overwrite: true}, newer)
 	requireNoError(t, target.AppendEntry(0, "latex"))
@@ -159,7 +159,7 @@ func TestKeylessDeletionDecidesAnInterruptedFirstWrite(t *testing.T) {
 func TestKeylessDeletionReportsAFirstWriteWithoutAReadableKey(t *testing.T) {
 	t.Parallel()
 	_, older, newer := newKeylessDeletion(t)
-	target := startCluster(t, 1)
+	target := startClusterWithoutBallots(t, 1)
 	id := target.Keyring.GetRecordID(formatKey(0))
 	_, acceptedID := conditional.GetPairIDs(id, wire.Version{})
 	if _, err := conditional.Replace(bulktest.KilledProposer{Cluster: target.Fixture, Record: acceptedID}, id, wire.Version{}, []byte("unsent")); err == nil {

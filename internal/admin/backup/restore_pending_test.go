@@ -7,7 +7,7 @@ import (
 
 func TestRestoreLeavesNoEarlierProposalPending(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
+	c := startClusterWithoutBallots(t, 1)
 	for patient := range 2 {
 		requireNoError(t, c.AppendEntry(patient, "penicillin"))
 	}

@@ -13,9 +13,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestImportCommand(t *testing.T) {
@@ -129,11 +126,7 @@ func TestUnreadableRecordGivesAMarkedBackup(t *testing.T) {
 	requireNoError(t, errors.Join(c.AppendEntry(0, "peanut"), c.AppendEntry(1, "latex")))
 	r.CheckCommand("export backup", 0, "exported 2 records")
 	id := c.Keyring.GetRecordID(formatKey(1))
-	_, err := c.Coordinator.Write(t.Context(), id, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
-		// An envelope of another record does not decrypt under id.
-		return c.Keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: "another key"})
-	}})
-	requireNoError(t, err)
+	c.WriteUndecryptableValue(formatKey(1))
 
 	omission := "omitted unreadable record " + id.String()
 	r.CheckCommand("export --force backup", 1, "saved as backup.incomplete")

@@ -44,7 +44,7 @@ func (p crashingProposer) Write(id wire.RecordID, write register.WriteOptions) (
 
 func TestValueDecidedUnderTheFormerKeyIsCompleted(t *testing.T) {
 	const key, expected = "patient", "decided"
-	c := startCluster(t)
+	c := startClusterWithoutBallots(t)
 	admin, err := config.LoadClient(c.AdminConfigPath())
 	c.check(err)
 	keyring, err := admin.LoadKeyring(c.Map())

@@ -51,7 +51,8 @@ type Spec struct {
 	GroupSize      int // zero means the result of SelectGroupSize
 	PartitionCount int // zero means cluster.DefaultPartitionCount
 
-	UsesBallots        bool // from the first epoch on, so that no program of release 0.4.0 can use the cluster
+	// OmitsBallots creates the cluster with the write protocol of release 0.4.0, for tests of that protocol and of the upgrade.
+	OmitsBallots       bool
 	AllowsUnlistedSite bool // for the repair agents; see Issuer
 
 	GatewayListen        string // empty means DefaultGatewayListen
@@ -135,7 +136,7 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 		return nil, err
 	}
 	var ballotEpoch uint64
-	if spec.UsesBallots {
+	if !spec.OmitsBallots {
 		ballotEpoch = 1
 	}
 	m, err := cluster.SignMap(cluster.Map{

@@ -59,7 +59,7 @@ func TestRestartedServerRefusesARevokedClient(t *testing.T) {
 
 func startClusterWithBallots(t *testing.T) liveCluster {
 	t.Parallel()
-	options := devcluster.Options{Faults: new(1), PartitionCount: 16, UsesBallots: true}
+	options := devcluster.Options{Faults: new(1), PartitionCount: 16}
 	return liveCluster{t, clustertest.Start(t, options), t.TempDir()}
 }
 

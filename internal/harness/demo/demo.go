@@ -84,11 +84,14 @@ func (d *demo) startForgers(ctx context.Context) error {
 	for {
 		// status succeeds once every server claims to be active.
 		output, err := d.runCommand(ctx, "", "status", "--json")
-		if err == nil {
+		if err == nil { // A forger still refuses clients until an agent has activated it.
+			output, err = d.runCommand(ctx, "", "inspect", key)
+		}
+		if err == nil && !strings.Contains(output, "refused") {
 			return nil
 		}
 		if ctx.Err() != nil {
-			return fmt.Errorf("the forgers did not start: %w\n%s", err, output)
+			return fmt.Errorf("the forgers did not start: %w\n%s", ctx.Err(), output)
 		}
 		time.Sleep(retryInterval)
 	}

@@ -18,9 +18,6 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 // Limits on speed are removed: they are checked by the full scenarios.
 func loadScenario(t testing.TB, name string, overrides ...string) *scenario.Scenario {
 	reductions := []string{"warmup=0s", "keys=200", "gc_percent=0", "preload_outstanding=32", "cluster.partitions=64"}
-	if clustertest.UsesBallots() {
-		reductions = append(reductions, "cluster.ballots=true")
-	}
 	loaded, err := scenario.Load("../../../scenarios/"+name+".toml", append(reductions, overrides...))
 	if err != nil {
 		t.Fatal(err)

@@ -20,6 +20,7 @@ type abandonedWrites struct {
 	fixture
 	connection *daemon.Connection
 	record     wire.RecordID
+	slot       wire.Version // of every write, without a digest
 }
 
 func (f fixture) newAbandonedWrites() *abandonedWrites {
@@ -30,6 +31,7 @@ func (f fixture) newAbandonedWrites() *abandonedWrites {
 	a.connection.RunTask(func() { records, err = repair.NewReplicator(a.connection).ListPartition(0, operationTimeout) })
 	f.requireSuccess(err)
 	a.record = records[0]
+	a.slot = f.placeInSharedBallot(a.connection, a.record, wire.Version{Counter: 2, UnixNano: 1})
 	return a
 }
 
@@ -40,7 +42,8 @@ func (a *abandonedWrites) storeVersions(process *devcluster.Process, label strin
 	var requests []*wire.Request
 	for number := range count {
 		value := fmt.Appendf(nil, "%s %d", label, number)
-		version := wire.Version{Counter: 2, UnixNano: 1, Digest: sha256.Sum256(value)}
+		version := a.slot
+		version.Digest = sha256.Sum256(value)
 		requests = append(requests, remote.NewStoreRequest(clusterMap, a.record, remote.Copy{Version: version, Value: value}))
 	}
 	var err error
@@ -77,7 +80,7 @@ func (a *abandonedWrites) readRecord() (result register.ReadResult) {
 }
 
 func TestRemovedWriteReplacesNoConditionalWrite(t *testing.T) {
-	f := startFixture(t, 1, 1)
+	f := startFixtureWithoutBallots(t, 1, 1)
 	client := f.openClient(f.ClientConfigPath())
 	first, err := client.Put(t.Context(), "allergies", []byte("none"))
 	f.requireSuccess(err)

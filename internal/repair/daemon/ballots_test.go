@@ -13,20 +13,11 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// ballotsTestName makes startFixture give ballots to the clusters of that test's subtests.
-const ballotsTestName = "TestRecoveryWithBallots"
-
-func TestRecoveryWithBallots(t *testing.T) {
-	t.Parallel()
-	t.Run("restarts and lost disks under load", TestServersRecoverUnderLoad)
-	t.Run("recover and settle", TestRecoverListsAndRestoresTheSurvivingRecords)
-}
-
 // The backup has the effects of both requests, and the restored record has a lower version than the first one expected.
 func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T) {
 	const key = "medications"
 	t.Parallel()
-	f := fixture{t, clustertest.Start(t, devcluster.Options{PartitionCount: 4, RepairAgentCount: 1, UsesBallots: true})}
+	f := fixture{t, clustertest.Start(t, devcluster.Options{PartitionCount: 4, RepairAgentCount: 1})}
 	client := f.openClient(f.ClientConfigPath())
 	var request maskstore.WriteRequest
 	var current maskstore.Version
@@ -78,7 +69,7 @@ func TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites(t *testing.T
 func TestRestoreFencesAnInterruptedWriteOfAnIdenticalRecord(t *testing.T) {
 	const key = "allergies"
 	t.Parallel()
-	f := fixture{t, clustertest.Start(t, devcluster.Options{PartitionCount: 4, RepairAgentCount: 1, UsesBallots: true})}
+	f := fixture{t, clustertest.Start(t, devcluster.Options{PartitionCount: 4, RepairAgentCount: 1})}
 	client, backupPath := f.openClient(f.ClientConfigPath()), filepath.Join(t.TempDir(), "backup")
 	expected, err := client.Put(t.Context(), key, []byte("penicillin"))
 	f.requireSuccess(err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os/exec"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,9 +37,16 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, partitionCount, agentCount int) fixture {
+	return startFixtureWithOptions(t, devcluster.Options{PartitionCount: partitionCount, RepairAgentCount: agentCount})
+}
+
+// startFixtureWithoutBallots is for tests of auxiliary registers.
+func startFixtureWithoutBallots(t *testing.T, partitionCount, agentCount int) fixture {
+	return startFixtureWithOptions(t, devcluster.Options{PartitionCount: partitionCount, RepairAgentCount: agentCount, OmitsBallots: true})
+}
+
+func startFixtureWithOptions(t *testing.T, options devcluster.Options) fixture {
 	t.Parallel()
-	options := devcluster.Options{PartitionCount: partitionCount, RepairAgentCount: agentCount}
-	options.UsesBallots = strings.HasPrefix(t.Name(), ballotsTestName)
 	return fixture{t, clustertest.Start(t, options)}
 }
 

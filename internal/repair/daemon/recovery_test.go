@@ -113,8 +113,13 @@ func (f fixture) requirePartialWrite(connection *daemon.Connection, servers []*d
 	})
 }
 
-func TestServersRecoverUnderLoad(t *testing.T) {
-	f := startFixture(t, 64, 2)
+func TestServersRecoverUnderLoad(t *testing.T) { testRecoveryUnderLoad(t, startFixture(t, 64, 2)) }
+
+func TestServersWithoutBallotsRecoverUnderLoad(t *testing.T) {
+	testRecoveryUnderLoad(t, startFixtureWithoutBallots(t, 64, 2))
+}
+
+func testRecoveryUnderLoad(t *testing.T, f fixture) {
 	connection, _ := f.connectAdmin()
 	restarted, wiped, restored := f.Servers[0], f.Servers[1], f.Servers[2]
 	snapshot := t.TempDir()
@@ -231,13 +236,19 @@ func (f fixture) storeDirectly(key, value string, servers ...*devcluster.Process
 }
 
 func TestAntiEntropyCompletesWriteAndNamesOnlyLiars(t *testing.T) {
-	f := startFixture(t, 8, 1)
+	t.Parallel()
+	// With ballots, anti-entropy completes only a write that too few members exclude.
+	t.Run("with ballots", func(t *testing.T) { testAntiEntropy(startFixture(t, 8, 1), 5) })
+	t.Run("without ballots", func(t *testing.T) { testAntiEntropy(startFixtureWithoutBallots(t, 8, 1), 4) })
+}
+
+func testAntiEntropy(f fixture, holderCount int) {
 	connection, _ := f.connectAdmin()
 	// These two behaviors leave a server's summaries and listings correct, or merely old.
 	f.startLiar(f.Servers[7], "corrupt-value")
 	f.startLiar(f.Servers[8], "stale")
 	f.storeDirectly("crashed early", "value", f.Servers[0])
-	record := f.storeDirectly("crashed late", "value", f.Servers[:4]...)
+	record := f.storeDirectly("crashed late", "value", f.Servers[:holderCount]...)
 	f.waitUntil(func() error {
 		reply, err := callServer(connection, f.Servers[6], wire.Request{Kind: wire.KindRead, Record: record})
 		if err == nil && reply.Committed.IsZero() {

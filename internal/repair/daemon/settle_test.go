@@ -136,7 +136,7 @@ func TestUndecidedRecordBlocksOnlyItselfUntilSettled(t *testing.T) {
 }
 
 func TestSettleEndsAnInterruptedCreation(t *testing.T) {
-	f := startFixture(t, 1, 1)
+	f := startFixtureWithoutBallots(t, 1, 1)
 	connection, admin := f.connectAdmin()
 	keyring, err := admin.LoadKeyring(f.Map())
 	f.requireSuccess(err)
@@ -177,6 +177,7 @@ func TestSettleOfAForgedRegisterWritesNothing(t *testing.T) {
 	f.requireSuccess(err)
 	promiseID, _ := conditional.GetPairIDs(keyring.GetRecordID(undecidedKey), wire.Version{})
 	version, stored := keyring.Seal(promiseID, 1, 1, envelope.Plaintext{Key: undecidedKey, Writer: "forger"})
+	version = f.placeInSharedBallot(connection, promiseID, version)
 	for _, process := range f.Servers[:2] {
 		_, err := callServer(connection, process, wire.Request{Kind: wire.KindStore, Record: promiseID, Version: version, Value: stored})
 		f.requireSuccess(err)
@@ -216,6 +217,7 @@ func (f fixture) startForger(process *devcluster.Process) {
 	f.requireSuccess(err)
 	record := keyring.GetRecordID(undecidedKey)
 	version, stored := keyring.Seal(record, math.MaxUint64, 1, envelope.Plaintext{Key: undecidedKey, Writer: "forger", Value: []byte("forged")})
+	version.RecordBallot = wire.MaxVersion.RecordBallot
 	f.runInProcess(process, func(transportserver.Handler) transportserver.Handler {
 		return func(responder transportserver.Responder, request *wire.Request) {
 			reply := &wire.Reply{Kind: request.Kind, ID: request.ID, Map: request.Map, State: wire.StateIncomplete}

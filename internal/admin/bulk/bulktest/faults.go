@@ -2,9 +2,12 @@ package bulktest
 
 import (
 	"errors"
+	"math/rand/v2"
+	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -37,12 +40,24 @@ func (c *Fixture) LoseAllRecords() {
 	})
 }
 
-// WriteUndecryptableValue damages the record with key.
+// WriteUndecryptableValue damages the record with key, by a value that is encrypted for another record ID.
 func (c *Fixture) WriteUndecryptableValue(key string) {
-	_, err := c.Connection.Coordinator.Write(c.t.Context(), c.Connection.Keyring.GetRecordID(key), register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
-		return c.Connection.Keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: key}) // for another record ID
-	}})
-	RequireNoError(c.t, err)
+	StoreSealedValue(c.t, c.Connection.Coordinator, c.Connection.Keyring.GetRecordID(key), func(counter uint64) (wire.Version, []byte) {
+		return c.Connection.Keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: key})
+	})
+}
+
+// StoreSealedValue replaces a record that has no other writer with the result of seal, which gets the next counter.
+func StoreSealedValue(t *testing.T, connection *coordinator.Coordinator, id wire.RecordID, seal func(uint64) (wire.Version, []byte)) {
+	t.Helper()
+	prepared, err := connection.Prepare(t.Context(), id, register.PrepareOptions{Minimum: wire.RecordBallot{Nonce: rand.Uint64() | 1}})
+	RequireNoError(t, err)
+	version, value := seal(prepared.Base.Version.Counter + 1)
+	version.RecordBallot = prepared.Ballot
+	stored, err := connection.Store(t.Context(), id, register.StoreOptions{Version: version, Value: value})
+	if err != nil || !stored.IsStored {
+		t.Fatalf("Store returned %+v and %v, expected a stored version", stored, err)
+	}
 }
 
 // KilledProposer is the conditional.Environment of a process that is killed before it writes Record.

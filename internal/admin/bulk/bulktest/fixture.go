@@ -29,7 +29,18 @@ type Fixture struct {
 // StartCluster starts real servers that tolerate faults.
 func StartCluster(t *testing.T, faults int) *Fixture {
 	t.Helper()
-	c := &Fixture{t: t, Processes: clustertest.Start(t, devcluster.Options{Faults: &faults, PartitionCount: 64})}
+	return startCluster(t, devcluster.Options{Faults: &faults, PartitionCount: 64})
+}
+
+// StartClusterWithoutBallots is StartCluster for tests of proposals in auxiliary registers.
+func StartClusterWithoutBallots(t *testing.T, faults int) *Fixture {
+	t.Helper()
+	return startCluster(t, devcluster.Options{Faults: &faults, PartitionCount: 64, OmitsBallots: true})
+}
+
+func startCluster(t *testing.T, options devcluster.Options) *Fixture {
+	t.Helper()
+	c := &Fixture{t: t, Processes: clustertest.Start(t, options)}
 	adminConfig, err := config.LoadClient(c.Processes.AdminConfigPath())
 	RequireNoError(t, err)
 	credentials, store, err := adminConfig.Open()
