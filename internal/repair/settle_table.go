@@ -16,10 +16,12 @@ func buildSettledTable(candidates []Candidate, settled wire.Version, now time.Ti
 	table := requesttable.Table{Horizon: settled.Position(), LastConditional: settled.Position()}
 	// The lowest candidate comes first, because only that one can be stable.
 	var entriesByCandidate [][]requesttable.Entry
+	var requests []requesttable.Request
 	proven := map[uint64]requesttable.Entry{}
 	for _, candidate := range slices.Backward(candidates) {
 		decoded, _ := requesttable.Decode(candidate.table) // No client writes a malformed table.
 		entriesByCandidate = append(entriesByCandidate, decoded.Entries)
+		requests = append(requests, decoded.ListRequests()...)
 		for _, entry := range decoded.Entries {
 			if candidate.isStable {
 				proven[entry.ID] = entry
@@ -27,6 +29,7 @@ func buildSettledTable(candidates []Candidate, settled wire.Version, now time.Ti
 		}
 	}
 	isKept := selectNewestIDs(entriesByCandidate)
+	table.MergeFingerprints(slices.DeleteFunc(requests, func(request requesttable.Request) bool { return isKept[request.ID] }), now)
 	for _, listed := range slices.Concat(entriesByCandidate...) {
 		if !isKept[listed.ID] {
 			continue
@@ -41,7 +44,7 @@ func buildSettledTable(candidates []Candidate, settled wire.Version, now time.Ti
 	return table
 }
 
-// selectNewestIDs returns as many IDs as one table holds. The candidates take turns, so a forged table displaces only its share.
+// selectNewestIDs returns as many IDs as one table has entries. The candidates take turns, so a forged table displaces only its share.
 func selectNewestIDs(entriesByCandidate [][]requesttable.Entry) map[uint64]bool {
 	isSelected := map[uint64]bool{}
 	for distance := 1; distance <= requesttable.MaxEntryCount; distance++ {

@@ -37,7 +37,10 @@ func TestSettledTableKeepsProvenOutcomesBesideAFullForgedTable(t *testing.T) {
 			t.Errorf("request %d has the entry %+v, expected the outcome %d", id, entry, expected)
 		}
 	}
-	table.EvictEntries(now.Add(2 * requesttable.Retention))
+	if _, isFound := table.FindEntry(1000); isFound || !table.Fingerprints.MatchesID(1000, now) {
+		t.Error("request 1000 exceeds the entries, and must have only a fingerprint")
+	}
+	table.EvictEntries(now.Add(2*requesttable.Retention), requesttable.MaxEntryCount)
 	if table.Horizon != settled.Position() {
 		t.Errorf("the horizon is %v after the eviction of forged entries, expected %v", table.Horizon, settled.Position())
 	}

@@ -64,7 +64,7 @@ var batchMutations = []Mutation{
 	},
 	{
 		Name: "batch-is-repeated-after-a-refusal", File: "batch.go",
-		Old: "return !member.isUndecidedIn(table)", New: "return false",
+		Old: "return !member.isUndecidedIn(table, now)", New: "return false",
 		Test: "TestBatchIsNotRepeatedAfterAnotherWriterHasRefusedItsPatch", NeedsSchedule: true,
 	},
 }

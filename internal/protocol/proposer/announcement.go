@@ -48,6 +48,8 @@ type announcementHeader struct {
 	// BaseID is the ValueID of the only value to which a patch may be applied. The call has seen that ID before it gave
 	// up, so the value is from no write that began later, and the patch of a failed call never follows such a write.
 	BaseID uint64
+	// HasCopies means that another call may have recorded the request below Anchor.
+	HasCopies bool
 }
 
 func (a *announcement) encode() []byte {
@@ -65,9 +67,12 @@ func decodeAnnouncement(encoded []byte) (a announcement, isValid bool) {
 //
 // An applied request has an entry above its anchor. A refused one may have an entry at the anchor
 // itself, because a refusal keeps the ETag. Its caller was then told that it never takes effect.
-func (a *announcement) isUndecidedIn(table *requesttable.Table) bool {
+func (a *announcement) isUndecidedIn(table *requesttable.Table, now time.Time) bool {
 	_, isRecorded := table.FindEntry(a.ID)
 	mayBeEvicted := a.Anchor.Less(table.Horizon) || (a.Kind == kindPatch && !table.RefusalHorizon.Less(a.Anchor))
+	if a.HasCopies && table.Fingerprints.MatchesID(a.ID, now) {
+		return false
+	}
 	return !isRecorded && !mayBeEvicted
 }
 
@@ -108,7 +113,7 @@ func (c *call) sealAnnouncement(baseID uint64) error {
 		return err
 	}
 	own := announcement{patch: c.request.Patch, announcementHeader: announcementHeader{
-		Kind: c.request.selectAnnouncementKind(), ID: c.id, Anchor: *c.anchor,
+		Kind: c.request.selectAnnouncementKind(), ID: c.id, Anchor: *c.anchor, HasCopies: !c.request.isAnchored(),
 		Generation: c.generation, UnixNano: c.ticket.takenAt.UnixNano(), BaseID: baseID,
 	}}
 	sealed, err := c.request.Batcher.SealAnnouncement(own.encode())

@@ -3,6 +3,7 @@ package proposer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -70,6 +71,7 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 // selectBatch returns the collected requests that the call may decide on base, in order of their times.
 func (c *call) selectBatch(base wire.Version, table *requesttable.Table) (members []batchMember) {
 	now, selectedIDs := c.env.Now().UnixNano(), map[uint64]bool{c.id: true}
+	freeCount := c.countFreeIDs(table) - 1 // The call's own request may need one.
 	for _, sealed := range c.receiveCollection() {
 		other, isValid := decodeAnnouncement(c.request.Batcher.OpenAnnouncement(sealed))
 		if !isValid || other.Kind != c.request.selectAnnouncementKind() || other.Generation != c.generation {
@@ -78,8 +80,11 @@ func (c *call) selectBatch(base wire.Version, table *requesttable.Table) (member
 		if other.Kind == kindPatch && other.BaseID != base.ValueID() {
 			continue
 		}
+		if other.HasCopies && len(members) >= freeCount {
+			continue
+		}
 		isRecent := max(now-other.UnixNano, other.UnixNano-now) <= maxAnnouncementAge.Nanoseconds()
-		if isRecent && !selectedIDs[other.ID] && other.isUndecidedIn(table) && len(members) < wire.MaxBatchCount {
+		if isRecent && !selectedIDs[other.ID] && other.isUndecidedIn(table, c.env.Now()) && len(members) < wire.MaxBatchCount {
 			selectedIDs[other.ID] = true
 			members = append(members, batchMember{other, requesttable.Replaced})
 		}
@@ -131,6 +136,6 @@ func (c *call) applyPatches(current register.ReadResult, slot wire.Version, memb
 
 // isBatchUndecidedIn reports whether p may be added to a base with table. Another writer may have refused
 // one of its patches meanwhile, which leaves the ETag unchanged.
-func (p *proposal) isBatchUndecidedIn(table *requesttable.Table) bool {
-	return !slices.ContainsFunc(p.members, func(member batchMember) bool { return !member.isUndecidedIn(table) })
+func (p *proposal) isBatchUndecidedIn(table *requesttable.Table, now time.Time) bool {
+	return !slices.ContainsFunc(p.members, func(member batchMember) bool { return !member.isUndecidedIn(table, now) })
 }

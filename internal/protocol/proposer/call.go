@@ -1,9 +1,11 @@
 package proposer
 
 import (
+	"cmp"
 	"errors"
 
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -86,6 +88,7 @@ type call struct {
 }
 
 func newCall(env Environment, request Request) *call {
+	request.TableCapacity = cmp.Or(request.TableCapacity, requesttable.DefaultCapacity)
 	c := &call{env: env, request: request, id: request.ID, ticket: ticket{id: drawNonzero(env)}}
 	c.startUnixNano = env.Now().UnixNano()
 	if request.ID == 0 && !request.IsUnconditional {

@@ -9,6 +9,10 @@ import (
 // ErrEntryEvicted accompanies register.ErrOutcomeUnknown if the request table may have lost the request's entry.
 var ErrEntryEvicted = errors.New("the record no longer shows whether the request took effect; read the record to find out")
 
+// ErrTableFull accompanies register.ErrUnavailable if the record cannot remember the request's ID.
+var ErrTableFull = errors.New("the record has reached its limit of request IDs in 15 minutes; " +
+	"repeat the request later, or make it conditional on one version")
+
 var errCounterExhausted = errors.New("the record's version counter is at its maximum")
 
 // changeError marks an error of Request.Change.

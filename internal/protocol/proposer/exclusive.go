@@ -36,6 +36,9 @@ func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) 
 
 // applyRequest evaluates the request on the base, when no earlier result can take effect.
 func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttable.Table) (*Result, error) {
+	if !c.request.isAnchored() && c.countFreeIDs(table) <= 0 {
+		return nil, ErrTableFull
+	}
 	p, err := c.evaluateBatch(prepared.Base, table)
 	// A false condition may become true, so it needs an entry if another call may evaluate the same request.
 	if err == nil && (p.effect.Stored != nil || c.request.ID != 0 || c.isDelegated) {
@@ -52,6 +55,11 @@ func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttabl
 		return conclude(prepared.Base)
 	}
 	return c.storeBase(prepared, conclude)
+}
+
+// countFreeIDs returns the number of further requests without an anchor that table can retain.
+func (c *call) countFreeIDs(table *requesttable.Table) int {
+	return c.request.TableCapacity.RetainedCount - table.CountRetainedRequests(c.env.Now())
 }
 
 // storeBase runs an empty ballot, which makes the base stable. It passes the stable version to conclude.
@@ -101,15 +109,20 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 	now := c.env.Now()
 	if p.effect.Stored != nil {
-		table.AddUnknownRequests(c.request.RestoredRequests, p.etag)
+		table.AddUnknownRequests(c.request.RestoredRequests, p.etag, now)
+	}
+	addEntry := func(id uint64, outcome requesttable.Outcome, isAnchored bool) {
+		entry := requesttable.NewEntry(id, now, outcome, p.etag)
+		entry.IsAnchored = isAnchored
+		table.Entries = append(table.Entries, entry)
 	}
 	for _, member := range p.members {
-		table.Entries = append(table.Entries, requesttable.NewEntry(member.ID, now, member.outcome, p.etag))
+		addEntry(member.ID, member.outcome, !member.HasCopies)
 	}
 	if !c.request.isPlain() {
-		table.Entries = append(table.Entries, requesttable.NewEntry(c.id, now, p.effect.Outcome, p.etag))
+		addEntry(c.id, p.effect.Outcome, c.request.isAnchored())
 	}
-	table.EvictEntries(now)
+	table.EvictEntries(now, c.request.TableCapacity.EntryCount)
 	if p.effect.Stored != nil && !c.request.IsUnconditional {
 		table.LastConditional = p.etag.Position()
 	}

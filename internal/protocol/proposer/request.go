@@ -41,6 +41,8 @@ type Request struct {
 	RaisesHorizon bool
 	// RestoredRequests are those whose effects the new value may contain. None of them is evaluated again.
 	RestoredRequests []requesttable.Request
+	// TableCapacity, unless zero, replaces requesttable.DefaultCapacity.
+	TableCapacity requesttable.Capacity
 }
 
 // Change evaluates a request on current, whose Version is an ETag and whose Value it may overwrite.
@@ -67,5 +69,8 @@ type Result struct {
 }
 
 func (r *Request) isPlain() bool { return r.IsUnconditional && r.ID == 0 }
+
+// isAnchored reports whether every call for the request knows an anchor that is valid for all its copies.
+func (r *Request) isAnchored() bool { return r.ID == 0 || r.expectsOneETag() }
 
 func (r *Request) expectsOneETag() bool { return r.ExpectsNoRecord || !r.Expected.IsZero() }

@@ -45,6 +45,9 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	if c.anchor != nil && c.anchor.Less(table.Horizon) {
 		return nil, ErrEntryEvicted
 	}
+	if !c.request.isAnchored() && table.Fingerprints.MatchesID(c.id, c.env.Now()) {
+		return nil, ErrEntryEvicted
+	}
 	expected := c.request.Expected
 	if !c.request.expectsOneETag() || isSameETag(expected, etag) {
 		return nil, nil

@@ -24,12 +24,18 @@ const (
 	formSameETag  = 0 // no further field
 	formSameChain = 1 // the difference of the sequences, and the digest prefix
 	formNewChain  = 2 // counter, time, sequence, the origin unless the sequence is 0, and the digest prefix
-	formBitCount  = 2
+	formMask      = 3
+)
+
+// An entry's code is the sum of its form, anchoredFlag if that applies, and its shifted outcome.
+const (
+	anchoredFlag = 4
+	outcomeShift = 3
 )
 
 // Encode returns the stored form of t, which is empty for the zero Table.
 func (t *Table) Encode() []byte {
-	if len(t.Entries) == 0 && t.Horizon == (wire.Position{}) && t.LastConditional == (wire.Position{}) {
+	if len(t.Entries)+len(t.Fingerprints) == 0 && t.Horizon == (wire.Position{}) && t.LastConditional == (wire.Position{}) {
 		return nil
 	}
 	encoded := []byte{formatNumber}
@@ -37,10 +43,21 @@ func (t *Table) Encode() []byte {
 		encoded = binary.AppendUvarint(encoded, position.Counter)
 		encoded = binary.AppendUvarint(encoded, position.Sequence)
 	}
+	encoded = appendFingerprints(encoded, t.Fingerprints)
 	previous := &Entry{}
 	for index := range t.Entries {
 		encoded = appendEntry(encoded, previous, &t.Entries[index])
 		previous = &t.Entries[index]
+	}
+	return encoded
+}
+
+func appendFingerprints(encoded []byte, fingerprints Fingerprints) []byte {
+	encoded = binary.AppendUvarint(encoded, uint64(len(fingerprints)))
+	for _, group := range fingerprints {
+		encoded = binary.AppendUvarint(encoded, uint64(group.unixSeconds))
+		encoded = binary.AppendUvarint(encoded, uint64(len(group.packed)/fingerprintBytes))
+		encoded = append(encoded, group.packed...)
 	}
 	return encoded
 }
@@ -50,7 +67,11 @@ func appendEntry(encoded []byte, previous, entry *Entry) []byte {
 	form := selectForm(&previous.ETag, etag)
 	encoded = binary.BigEndian.AppendUint64(encoded, entry.ID)
 	encoded = binary.AppendVarint(encoded, int64(int32(entry.UnixSeconds-previous.UnixSeconds)))
-	encoded = binary.AppendUvarint(encoded, uint64(entry.Outcome)<<formBitCount|form)
+	code := uint64(entry.Outcome)<<outcomeShift | form
+	if entry.IsAnchored {
+		code |= anchoredFlag
+	}
+	encoded = binary.AppendUvarint(encoded, code)
 	switch form {
 	case formSameETag:
 		return encoded
@@ -84,7 +105,7 @@ func MayContainID(encoded []byte, id uint64) bool {
 	return bytes.Contains(encoded, binary.BigEndian.AppendUint64(nil, id))
 }
 
-// Decode is the inverse of Encode.
+// Decode is the inverse of Encode. The result refers to encoded, but never modifies it.
 func Decode(encoded []byte) (Table, error) {
 	var table Table
 	if len(encoded) == 0 {
@@ -98,6 +119,7 @@ func Decode(encoded []byte) (Table, error) {
 		position.Counter = d.readUvarint()
 		position.Sequence = d.readUvarint()
 	}
+	table.Fingerprints = d.readFingerprints()
 	table.Entries = slices.Grow(table.Entries, min(len(d.remaining)/minEntryBytes, MaxEntryCount))
 	var entry Entry
 	for len(d.remaining) > 0 && len(table.Entries) < MaxEntryCount {
@@ -119,13 +141,29 @@ type decoder struct {
 	hasFailed bool
 }
 
+func (d *decoder) readFingerprints() (fingerprints Fingerprints) {
+	for range d.readUvarint() {
+		unixSeconds := uint32(d.readUvarint())
+		count := d.readUvarint()
+		if count == 0 || count > uint64(len(d.remaining)/fingerprintBytes) {
+			d.recordFailure()
+			return nil
+		}
+		packed := slices.Clip(d.remaining[:count*fingerprintBytes])
+		fingerprints = append(fingerprints, fingerprintGroup{unixSeconds, packed})
+		d.skipBytes(len(packed))
+	}
+	return fingerprints
+}
+
 func (d *decoder) readEntry(previous Entry) Entry {
 	entry := Entry{ID: d.readUint64(), ETag: previous.ETag}
 	entry.UnixSeconds = previous.UnixSeconds + uint32(d.readVarint())
 	code := d.readUvarint()
-	entry.Outcome = Outcome(code >> formBitCount)
+	entry.Outcome = Outcome(code >> outcomeShift)
+	entry.IsAnchored = code&anchoredFlag != 0
 	etag := &entry.ETag
-	switch code % (1 << formBitCount) {
+	switch code & formMask {
 	case formSameETag:
 		return entry
 	case formSameChain:

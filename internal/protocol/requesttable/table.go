@@ -16,6 +16,8 @@ const (
 	MinEntryCount = 4
 	// MaxEntryCount is the most entries in a table.
 	MaxEntryCount = 1024
+	// MaxRetainedCount is the most requests that a record must recognize by their IDs alone.
+	MaxRetainedCount = 1 << 17
 	// digestPrefixBytes is the part of a digest that the text of an ETag shows.
 	digestPrefixBytes = 8
 )
@@ -59,6 +61,9 @@ type Entry struct {
 	Outcome     Outcome
 	// ETag is the record's after the request, with only the first 8 bytes of its digest.
 	ETag wire.Version
+	// IsAnchored means that the horizon stops every copy of the request once the entry is evicted.
+	// Any other entry leaves a fingerprint.
+	IsAnchored bool
 }
 
 // NewEntry returns the entry of a request that left the record at etag.
@@ -77,6 +82,8 @@ func TruncateETag(version wire.Version) wire.Version {
 type Table struct {
 	// Entries are in order of insertion.
 	Entries []Entry
+	// Fingerprints has every evicted request that is neither anchored nor expired.
+	Fingerprints Fingerprints
 	// Horizon is the position of the last evicted entry. The table has every entry with a higher position.
 	Horizon wire.Position
 	// RefusalHorizon is the position of the last evicted entry whose outcome is a refusal.
@@ -94,14 +101,49 @@ func (t *Table) FindEntry(id uint64) (entry Entry, isFound bool) {
 	return t.Entries[index], true
 }
 
-// EvictEntries removes the oldest entries while they exceed Retention or MaxEntryCount, and raises the horizon.
-func (t *Table) EvictEntries(now time.Time) {
-	for len(t.Entries) > MinEntryCount {
+// Capacity bounds a table. Only tests and the simulator use less than DefaultCapacity.
+type Capacity struct {
+	EntryCount, RetainedCount int
+}
+
+// DefaultCapacity is that of the stored format.
+var DefaultCapacity = Capacity{EntryCount: MaxEntryCount, RetainedCount: MaxRetainedCount}
+
+// computeAge is correct across the wrap of unixSeconds, and negative for a time in the future.
+func computeAge(unixSeconds uint32, now time.Time) time.Duration {
+	return time.Duration(int32(uint32(now.Unix())-unixSeconds)) * time.Second
+}
+
+func isExpired(unixSeconds uint32, now time.Time) bool {
+	return computeAge(unixSeconds, now) > Retention
+}
+
+func (e *Entry) needsRetention(now time.Time) bool {
+	return !e.IsAnchored && !isExpired(e.UnixSeconds, now)
+}
+
+// CountRetainedRequests returns the number of requests that t must still recognize at now.
+func (t *Table) CountRetainedRequests(now time.Time) int {
+	count := t.Fingerprints.countRequests(now)
+	for index := range t.Entries {
+		if t.Entries[index].needsRetention(now) {
+			count++
+		}
+	}
+	return count
+}
+
+// EvictEntries removes the oldest entries while they exceed Retention or maxCount, and raises the horizon.
+// It also removes the expired fingerprints.
+func (t *Table) EvictEntries(now time.Time, maxCount int) {
+	t.Fingerprints.removeExpired(now)
+	for len(t.Entries) > min(MinEntryCount, maxCount) {
 		oldest := t.Entries[0]
-		// The signed difference is correct across the wrap of UnixSeconds, and for an entry from the future.
-		age := time.Duration(int32(uint32(now.Unix())-oldest.UnixSeconds)) * time.Second
-		if age <= Retention && len(t.Entries) <= MaxEntryCount {
+		if !isExpired(oldest.UnixSeconds, now) && len(t.Entries) <= maxCount {
 			return
+		}
+		if oldest.needsRetention(now) {
+			t.Fingerprints.AddRequest(Request{ID: oldest.ID, UnixSeconds: oldest.UnixSeconds})
 		}
 		t.RaiseHorizon(oldest.ETag.Position())
 		if _, isRefusal := oldest.Outcome.RefusalCode(); isRefusal {

@@ -41,7 +41,9 @@ func drawTable(random *rand.Rand) (table Table) {
 			etag = wire.Version{Counter: drawNumber(), Origin: random.Uint64(), Sequence: drawNumber() | 1}
 		}
 		entry := Entry{ID: random.Uint64(), UnixSeconds: random.Uint32(), Outcome: NewRefusal(uint16(drawNumber())), ETag: etag}
+		entry.IsAnchored = random.IntN(2) == 0
 		table.Entries = append(table.Entries, entry)
+		table.Fingerprints.AddRequest(Request{ID: random.Uint64(), UnixSeconds: random.Uint32N(100)})
 	}
 	return table
 }
@@ -60,10 +62,10 @@ func TestStoredFormatIsUnchanged(t *testing.T) {
 	table := makeTable(2, time.Second)
 	table.Entries = append(table.Entries, NewEntry(3, startTime, Conflict, table.Entries[1].ETag))
 	table.Horizon, table.LastConditional = wire.Position{Counter: 1}, wire.Position{Counter: 1, Sequence: 2}
-	const expected = "01010000000102" +
+	const expected = "0101000000010200" +
 		"000000000000000180e2de8d0e020100000000000000000100000000000000000100000000000000" +
 		"00000000000000020201010200000000000000" +
-		"00000000000000030108"
+		"00000000000000030110"
 	if actual := hex.EncodeToString(table.Encode()); actual != expected {
 		t.Errorf("encoding is %s, expected %s", actual, expected)
 	}
@@ -74,6 +76,9 @@ func TestEncodedSizes(t *testing.T) {
 	for index := range uint32(MaxEntryCount) {
 		etag := wire.Version{Counter: math.MaxUint64 - uint64(index), Sequence: math.MaxUint64}
 		largest.Entries = append(largest.Entries, Entry{UnixSeconds: index << 31, Outcome: NewRefusal(math.MaxUint16), ETag: etag})
+	}
+	for index := range uint32(MaxRetainedCount + 2*MaxEntryCount) { // A restore can evict the entries of two tables.
+		largest.Fingerprints.AddRequest(Request{ID: 1, UnixSeconds: math.MaxUint32 - index%3600})
 	}
 	for name, test := range map[string]struct {
 		table    Table
@@ -116,7 +121,7 @@ func TestEvictionRaisesTheHorizon(t *testing.T) {
 		"too many entries":      {MaxEntryCount + 3, MaxEntryCount, 0, 0},
 	} {
 		table := makeTable(test.entryCount, test.interval)
-		table.EvictEntries(startTime.Add(test.age))
+		table.EvictEntries(startTime.Add(test.age), MaxEntryCount)
 		if len(table.Entries) != test.expectedCount || table.Horizon.Sequence != uint64(test.entryCount-test.expectedCount) {
 			t.Errorf("%s: %d entries remain below the horizon %v, expected %d", name, len(table.Entries), table.Horizon, test.expectedCount)
 		}

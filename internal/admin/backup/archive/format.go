@@ -11,7 +11,7 @@
 //	entryHeader | entryExtension | key | writer | provenance | value | requests   once per entry, in any order
 //	entryHeader                                                                   with kindEnd and the entry count in Counter
 //
-// The requests are a uint16 count and that many storedRequest. Integers are big-endian.
+// The requests are a uint32 count and that many storedRequest. Integers are big-endian.
 // Version 3 has no requests. Version 2 also has no epoch and no kind after kindOmitted, and of entryExtension only
 // ProvenanceBytes. Version 1 lacks that too, and kindOmitted.
 package archive

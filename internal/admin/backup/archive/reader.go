@@ -132,12 +132,16 @@ func (r *Reader) readEntry(header entryHeader) (bulk.Record, error) {
 }
 
 func (r *Reader) readRequests() (requests []requesttable.Request, err error) {
-	var count uint16
+	const maxCount = 2 * requesttable.MaxRetainedCount // above the fingerprints and entries of any table
+	var count uint32
 	if r.FormatVersion >= 4 {
 		err = binary.Read(r.plaintext, binary.BigEndian, &count)
 	}
 	if err != nil || count == 0 {
 		return nil, err
+	}
+	if count > maxCount {
+		return nil, fmt.Errorf("an entry has %d request IDs, expected at most %d", count, maxCount)
 	}
 	stored := make([]storedRequest, count)
 	if err := binary.Read(r.plaintext, binary.BigEndian, stored); err != nil {

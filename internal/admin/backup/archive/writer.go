@@ -55,7 +55,7 @@ func (w *Writer) writeEntry(kind entryKind, record bulk.Record) error {
 	if err := w.writeFields(header); err != nil {
 		return err
 	}
-	requests := binary.BigEndian.AppendUint16(nil, uint16(len(record.Requests)))
+	requests := binary.BigEndian.AppendUint32(nil, uint32(len(record.Requests)))
 	for _, request := range record.Requests {
 		requests = binary.BigEndian.AppendUint64(requests, request.ID)
 		requests = binary.BigEndian.AppendUint32(requests, request.UnixSeconds)
