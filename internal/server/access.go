@@ -21,12 +21,11 @@ type accessGate struct {
 
 // getEffectiveRole returns the role with which peer may send a request of the given kind. Exchange needs no privilege.
 func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identity, kind wire.Kind) pki.Role {
-	if current.HasBeenActivated() || kind == wire.KindExchange {
+	if current.HasBeenActivated() || kind == wire.KindExchange || peer.HoldsAuthorityKey {
 		return peer.Role
 	}
-	isUnprovenAdmin := peer.Role == pki.RoleAdmin && !peer.HoldsAuthorityKey
 	isUnprovenAgent := peer.Role == pki.RoleRepair && current.Map().UsesEndorsements() && !g.hasAdmitted(current, peer)
-	if isUnprovenAdmin || isUnprovenAgent {
+	if peer.Role == pki.RoleAdmin || isUnprovenAgent {
 		return pki.RoleClient
 	}
 	return peer.Role

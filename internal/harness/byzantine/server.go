@@ -152,6 +152,8 @@ type interceptor struct {
 func (i *interceptor) Identity() pki.Identity {
 	identity := i.Responder.Identity()
 	identity.Role = i.role
+	// A liar claims to be active, so no agent activates it. Without this proof it would refuse requests instead of lying.
+	identity.HoldsAuthorityKey = true
 	return identity
 }
 
