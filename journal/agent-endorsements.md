@@ -23,6 +23,16 @@ An agent that could catch up any partition can therefore be admitted.
 - A server that has admitted the agent signs as a current one. Otherwise an agent that marks old disks as incomplete would lose the signers that it needs to mark the remaining ones.
 - The boot ID keeps a thief from collecting endorsements before the revocation, for a later restart.
 
+## What the gate broke
+
+Both faults appeared when new clusters began to use endorsements.
+
+- The harness's liars claim to be active, so no agent activates them, and their gate never opened. They refused clients instead of lying. They now pass their own gate.
+- After the loss of most disks, too few members could endorse the agent, so the survivors ignored its mark of their old disks. The first Activate of `recover` opened the gate, and the mark then made the recovered servers incomplete again.
+  `settle` and `restore` had no write quorum until a second `recover` (ballots-lead-2). A server now accepts that mark from an unadmitted agent.
+  A thief can thereby make a server incomplete that missed the revocation. At most n-q members of a group can have missed it, and they keep their data.
+  The other option was to ignore marks after a recovery. That needs more state, because a restored memory image gets the same mark.
+
 ## Upgrade
 
 Agents of 0.4.0 relay nothing, and its servers sign nothing. `cluster finish-upgrade` checks that every server and agent is upgraded, so servers require endorsements only under the map that it signs.

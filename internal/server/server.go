@@ -164,7 +164,7 @@ func (s *server) handleRequest(client transportserver.Responder, request *wire.R
 	case request.Kind == wire.KindEndorse || request.Kind == wire.KindAdmit:
 		client.Respond(s.gate.handleRequest(current, peer, request))
 	case request.Kind == wire.KindStatus && peer.Role == pki.RoleRepair && role != peer.Role:
-		current.Handle(clock.Now(), role, request, admissionNotifier{client})
+		handleUnadmittedStatus(current, request, client)
 	case request.Control != nil && len(request.Control.SignedRevocations) > 0:
 		revocations := current.Revocations()
 		current.Handle(clock.Now(), role, request, client)

@@ -135,6 +135,21 @@ func TestEmptiedServersEndorseNoAgent(t *testing.T) {
 	}
 }
 
+func TestUnadmittedAgentMarksAnOldDiskButGetsNoRecords(t *testing.T) {
+	c := startClusterWithBallots(t)
+	agent := c.createHostWithRole("agent", "repair")
+	c.killProcesses(c.RepairAgents...)
+	c.killProcesses(c.Servers[0])
+	c.startProcesses(c.Servers[0])
+	mark := &wire.ControlRequest{BootID: c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID}
+	reply, err := c.sendRequest(agent, 0, wire.Request{Kind: wire.KindStatus, Control: mark})
+	c.check(err)
+	if status := reply.Control.Server; status.IncompleteCount == 0 || status.RecoveringCount > 0 || !reply.NeedsAdmission {
+		t.Errorf("the status is %+v and NeedsAdmission is %t, expected only incomplete partitions and true", status, reply.NeedsAdmission)
+	}
+	c.expectRecordsRefused(agent)
+}
+
 func TestAgentIsAdmittedAfterARestartOfAllServers(t *testing.T) {
 	c := startClusterWithBallots(t)
 	c.killProcesses(c.Servers...)
