@@ -54,9 +54,9 @@ In these runs the virtual CPUs waited for the host for 500 to 2,300 s in all, ag
 
 The last row still exposed a real fault: every member decoded the whole request table for each new ticket. Commit 80cf246 fixed that. The figures of fc0373d above include that cost.
 
-## Ballots are not the default yet
+## The first attempt to make ballots the default
 
 Commit 81b1df8 creates new clusters with ballots, and its successor reverts it. With it, the two cases above miss their bound, and two tests in `test/e2e` fail:
-in `TestByzantineServers` the forgers refuse requests instead of lying, and in `TestRecoveredPartitionsAwaitTheRestore` a `settle --choose` exits with 1. Neither is diagnosed.
-That commit also lets import and restore replace a value that does not decrypt, which they cannot yet do under ballots, and has the expected failure of network-20.
-The known issues list these as ballots-lead-2. ballots-lead-1 is one undiagnosed failure of `TestRecoveryWithBallots` at 44b24f2 on overloaded cores, in which a record with four pending holders stayed undecided.
+in `TestByzantineServers` the forgers refuse requests instead of lying, and in `TestRecoveredPartitionsAwaitTheRestore` a `settle --choose` exits with 1. [Agents' endorsements](agent-endorsements.md#what-the-gate-broke) caused both.
+That commit also lets import and restore replace a value that does not decrypt, and has the expected failure of network-20. Commit fd11d57 applies it again.
+ballots-lead-1 is one undiagnosed failure of `TestRecoveryWithBallots` at 44b24f2 on overloaded cores, in which a record with four pending holders stayed undecided.
