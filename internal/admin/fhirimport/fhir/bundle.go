@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 // sourceURLPrefix begins the fullUrl of every imported entry. FHIR resolves a relative reference
@@ -27,12 +29,15 @@ const (
 // Bundle is a list. It preserves the members and entries that it does not interpret.
 type Bundle struct {
 	Entries []*Entry
-	members object // without entry
+	members rawjson.Object // without entry
 }
 
 // NewBundle returns an empty collection.
 func NewBundle() *Bundle {
-	return &Bundle{members: object{{"resourceType", quoteString("Bundle")}, {"type", quoteString("collection")}}}
+	return &Bundle{members: rawjson.Object{
+		{Name: "resourceType", Value: rawjson.QuoteString("Bundle")},
+		{Name: "type", Value: rawjson.QuoteString("collection")},
+	}}
 }
 
 // ParseBundle returns nil unless value is a FHIR Bundle in JSON.
@@ -40,17 +45,17 @@ func ParseBundle(value jsontext.Value) *Bundle {
 	if !value.IsValid() {
 		return nil
 	}
-	members := splitObject(value)
-	entries := members.getValue("entry")
-	if members.getString("resourceType") != "Bundle" || entries.Kind() == '{' {
+	members := rawjson.SplitObject(value)
+	entries := members.GetValue("entry")
+	if members.GetString("resourceType") != "Bundle" || entries.Kind() == '{' {
 		return nil
 	}
-	bundle := &Bundle{members: slices.DeleteFunc(members, func(m member) bool { return m.name == "entry" })}
-	for _, entry := range splitArray(entries) {
+	bundle := &Bundle{members: slices.DeleteFunc(members, func(m rawjson.Member) bool { return m.Name == "entry" })}
+	for _, entry := range rawjson.SplitArray(entries) {
 		if entry.Kind() != '{' {
 			return nil
 		}
-		bundle.Entries = append(bundle.Entries, &Entry{members: splitObject(entry)})
+		bundle.Entries = append(bundle.Entries, &Entry{members: rawjson.SplitObject(entry)})
 	}
 	return bundle
 }
@@ -59,12 +64,12 @@ func ParseBundle(value jsontext.Value) *Bundle {
 func (b *Bundle) Encode() []byte {
 	capacity := bundleOverheadBytes
 	for _, entry := range b.Entries {
-		capacity += entryOverheadBytes + len(entry.members.getValue("fullUrl")) + len(entry.GetResource())
+		capacity += entryOverheadBytes + len(entry.members.GetValue("fullUrl")) + len(entry.GetResource())
 	}
-	text := b.members.appendMembers(append(make([]byte, 0, capacity), '{'))
+	text := b.members.AppendMembers(append(make([]byte, 0, capacity), '{'))
 	separator := `,"entry":[{`
 	for _, entry := range b.Entries {
-		text, separator = entry.members.appendMembers(append(text, separator...)), "},{"
+		text, separator = entry.members.AppendMembers(append(text, separator...)), "},{"
 	}
 	if len(b.Entries) > 0 {
 		text = append(text, "}]"...)
@@ -84,13 +89,13 @@ func AddEntryBytes(bundleBytes int, fullURL string, resource []byte) int {
 
 // Entry is one entry of a Bundle. The zero Entry is empty.
 type Entry struct {
-	members     object
+	members     rawjson.Object
 	description *Description // computed on first use
 }
 
 // GetSourceURL returns FormatFullURL of the arguments of SetSource, or "" if the entry's fullUrl names no source.
 func (e *Entry) GetSourceURL() string {
-	fullURL := e.members.getString("fullUrl")
+	fullURL := e.members.GetString("fullUrl")
 	path, ok := strings.CutPrefix(fullURL, sourceURLPrefix)
 	if !ok {
 		return ""
@@ -107,23 +112,23 @@ func (e *Entry) GetSourceURL() string {
 func (e *Entry) HasSource() bool { return e.GetSourceURL() != "" }
 
 // HasForeignURL reports whether the entry has a fullUrl that a client has chosen.
-func (e *Entry) HasForeignURL() bool { return e.members.getString("fullUrl") != "" && !e.HasSource() }
+func (e *Entry) HasForeignURL() bool { return e.members.GetString("fullUrl") != "" && !e.HasSource() }
 
 // EncodeOtherMembers returns what a client has put beside fullUrl and resource, as a JSON object, or nil.
 func (e *Entry) EncodeOtherMembers() []byte {
-	others := slices.DeleteFunc(slices.Clone(e.members), func(m member) bool {
-		return m.name == "fullUrl" || m.name == "resource" || m.value.Kind() == 'n'
+	others := slices.DeleteFunc(slices.Clone(e.members), func(m rawjson.Member) bool {
+		return m.Name == "fullUrl" || m.Name == "resource" || m.Value.Kind() == 'n'
 	})
 	if len(others) == 0 {
 		return nil
 	}
-	return append(others.appendMembers([]byte{'{'}), '}')
+	return append(others.AppendMembers([]byte{'{'}), '}')
 }
 
 // SetOtherMembers adds a result of EncodeOtherMembers.
 func (e *Entry) SetOtherMembers(text []byte) {
-	for _, m := range splitObject(text) {
-		e.members.setValue(m.name, m.value)
+	for _, m := range rawjson.SplitObject(text) {
+		e.members.SetValue(m.Name, m.Value)
 	}
 }
 
@@ -131,24 +136,24 @@ func (e *Entry) SetOtherMembers(text []byte) {
 // client gave the entry, which other entries may reference.
 func (e *Entry) SetSource(source string, name Name) {
 	if sourceID, ok := strings.CutPrefix(string(name), patientType+"/"); ok {
-		if id := splitObject(e.GetResource()).getString("id"); id != sourceID && id != "" {
+		if id := rawjson.SplitObject(e.GetResource()).GetString("id"); id != sourceID && id != "" {
 			name = Name(mappedSegment + "/" + sourceID + "/" + patientType + "/" + id)
 		}
 	}
-	fullURL := quoteString(FormatFullURL(source, name))
-	if e.members.findMember("fullUrl") < 0 {
-		e.members = slices.Insert(e.members, 0, member{"fullUrl", fullURL})
+	fullURL := rawjson.QuoteString(FormatFullURL(source, name))
+	if e.members.FindMember("fullUrl") < 0 {
+		e.members = slices.Insert(e.members, 0, rawjson.Member{Name: "fullUrl", Value: fullURL})
 	} else if e.HasSource() {
-		e.members.setValue("fullUrl", fullURL)
+		e.members.SetValue("fullUrl", fullURL)
 	}
 }
 
 // GetResource returns the resource's JSON, or nil.
-func (e *Entry) GetResource() []byte { return e.members.getValue("resource") }
+func (e *Entry) GetResource() []byte { return e.members.GetValue("resource") }
 
 // SetResource replaces the resource with text, which description describes.
 func (e *Entry) SetResource(text []byte, description Description) {
-	e.members.setValue("resource", text)
+	e.members.SetValue("resource", text)
 	e.description = &description
 }
 

@@ -2,11 +2,14 @@ package fhir
 
 import (
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 // subjectMembers name the patient that a resource is about. The first that a resource has counts.
@@ -57,73 +60,46 @@ func MayHavePatient(resourceType string) bool {
 		slices.Contains(otherPatientTypes, resourceType)
 }
 
+// ListPatientTypes returns the sorted types for which MayHavePatient is true.
+func ListPatientTypes() []string {
+	types := slices.AppendSeq(slices.Concat(typesWithRequiredSubject, otherPatientTypes), maps.Keys(participantPaths))
+	slices.Sort(types)
+	return types
+}
+
+// FormatListKey returns the key of the record that has the patient's resources of resourceType.
+func FormatListKey(patientID, resourceType string) string {
+	return patientType + "/" + patientID + "/" + resourceType
+}
+
 // MayBeListed reports whether a patient's list can have a resource of resourceType.
 func MayBeListed(resourceType string) bool {
 	return MayHavePatient(resourceType) || resourceType == "Medication"
 }
 
-// reference is a literal reference. The zero reference means that a text is not one.
-type reference struct {
-	baseURL string // empty if the reference is relative
-	name    Name
-}
-
-func (r reference) isPatient() bool { return r.name.GetType() == patientType }
-
-// isExternal reports whether r names another server than that at baseURL, which is empty if it is unknown.
-func (r reference) isExternal(baseURL string) bool {
-	return baseURL != "" && r.baseURL != "" && r.baseURL != baseURL
-}
-
-func (r reference) getID() string {
-	_, id := cutLastSegment(string(r.name))
-	return id
-}
-
-// IsBaseURL reports whether text can be the base of an absolute reference.
-func IsBaseURL(text string) bool {
-	return strings.HasPrefix(text, "https://") || strings.HasPrefix(text, "http://")
-}
-
-// parseReference parses [base URL/]Type/id[/_history/version].
-func parseReference(text string) reference {
-	path, _, _ := strings.Cut(text, "/_history/")
-	path, id := cutLastSegment(path)
-	baseURL, targetType := cutLastSegment(path)
-	isBaseValid := baseURL == "" || IsBaseURL(baseURL)
-	if !isBaseValid || !IsValidType(targetType) || strings.ContainsAny(text, "?#") || validateID("id", id) != nil {
-		return reference{}
-	}
-	return reference{baseURL, Name(targetType + "/" + id)}
-}
-
-func cutLastSegment(path string) (prefix, segment string) {
-	index := strings.LastIndexByte(path, '/')
-	return path[:max(index, 0)], path[index+1:]
-}
-
-// findPatients returns the patients whose lists include the resource. One may appear twice.
-func findPatients(resourceType string, members object, baseURL string) ([]reference, error) {
+// FindPatients returns the patients whose lists include the resource. One may appear twice.
+func FindPatients(resourceType string, members rawjson.Object, baseURL string) ([]Reference, error) {
 	if resourceType == patientType {
-		return []reference{{name: Name(patientType + "/" + members.getString("id"))}}, nil
+		return []Reference{{Name: Name(patientType + "/" + members.GetString("id"))}}, nil
 	}
+	isContained := func(text string) bool { return containsTarget(members, text) }
 	if resourceType == "ResearchSubject" {
-		texts := []string{splitObject(members.getValue("individual")).getString("reference")}
-		return parseSubjects("individual", slices.DeleteFunc(texts, members.containsTarget), true, baseURL)
+		texts := []string{rawjson.SplitObject(members.GetValue("individual")).GetString("reference")}
+		return parseSubjects("individual", slices.DeleteFunc(texts, isContained), true, baseURL)
 	}
 	isRequired := slices.Contains(typesWithRequiredSubject, resourceType)
 	for _, name := range subjectMembers {
 		if texts := collectReferences(members, name); len(texts) > 0 {
-			return parseSubjects(name, slices.DeleteFunc(texts, members.containsTarget), isRequired, baseURL)
+			return parseSubjects(name, slices.DeleteFunc(texts, isContained), isRequired, baseURL)
 		}
 	}
 	if isRequired {
 		return nil, fmt.Errorf("%s has no patient, beneficiary, subject or for reference", resourceType)
 	}
-	var patients []reference
+	var patients []Reference
 	for _, path := range participantPaths[resourceType] {
 		for _, text := range collectReferences(members, path) {
-			if target := parseReference(text); target.isPatient() && !target.isExternal(baseURL) {
+			if target := ParseReference(text); target.isPatient() && !target.isExternal(baseURL) {
 				patients = append(patients, target)
 			}
 		}
@@ -132,23 +108,23 @@ func findPatients(resourceType string, members object, baseURL string) ([]refere
 }
 
 // containsTarget reports whether a reference names a contained resource. That has no identity, and so no list.
-func (o object) containsTarget(text string) bool {
+func containsTarget(members rawjson.Object, text string) bool {
 	id, ok := strings.CutPrefix(text, "#")
-	return ok && slices.ContainsFunc(splitArray(o.getValue("contained")), func(contained jsontext.Value) bool {
-		return splitObject(contained).getString("id") == id
+	return ok && slices.ContainsFunc(rawjson.SplitArray(members.GetValue("contained")), func(contained jsontext.Value) bool {
+		return rawjson.SplitObject(contained).GetString("id") == id
 	})
 }
 
 // parseSubjects returns the patients among texts, the references in the member called name.
-func parseSubjects(name string, texts []string, isRequired bool, baseURL string) (patients []reference, err error) {
+func parseSubjects(name string, texts []string, isRequired bool, baseURL string) (patients []Reference, err error) {
 	allowsOtherTypes := name == "subject" || name == "for"
 	for _, text := range texts {
-		switch target := parseReference(text); {
+		switch target := ParseReference(text); {
 		case target.isPatient() && target.isExternal(baseURL):
 			return nil, fmt.Errorf("%s.reference is %.128q, a patient of another server than %.128q", name, text, baseURL)
 		case target.isPatient():
 			patients = append(patients, target)
-		case target.name != "" && allowsOtherTypes, text == "" && !isRequired:
+		case target.Name != "" && allowsOtherTypes, text == "" && !isRequired:
 		default:
 			return nil, fmt.Errorf("%s.reference is %.128q, expected Patient/<id>", name, text)
 		}
@@ -158,37 +134,37 @@ func parseSubjects(name string, texts []string, isRequired bool, baseURL string)
 
 // hasUnresolvedPatient reports whether a reference that decides the resource's lists may name a patient, but
 // has only an identifier or a display. A participant of an unknown type is usually a practitioner, and does not count.
-func hasUnresolvedPatient(resourceType string, members object) bool {
-	isUnresolved := func(element object, isSubject bool) bool {
-		targetType := element.getString("type")
+func hasUnresolvedPatient(resourceType string, members rawjson.Object) bool {
+	isUnresolved := func(element rawjson.Object, isSubject bool) bool {
+		targetType := element.GetString("type")
 		mayBePatient := path.Base(targetType) == patientType || (isSubject && targetType == "")
-		return mayBePatient && element.getString("reference") == ""
+		return mayBePatient && element.GetString("reference") == ""
 	}
 	for _, name := range subjectMembers {
 		if elements := collectElements(members, name); len(elements) > 0 {
-			return slices.ContainsFunc(elements, func(element object) bool { return isUnresolved(element, true) })
+			return slices.ContainsFunc(elements, func(element rawjson.Object) bool { return isUnresolved(element, true) })
 		}
 	}
 	return slices.ContainsFunc(participantPaths[resourceType], func(path string) bool {
-		return slices.ContainsFunc(collectElements(members, path), func(element object) bool { return isUnresolved(element, false) })
+		return slices.ContainsFunc(collectElements(members, path), func(element rawjson.Object) bool { return isUnresolved(element, false) })
 	})
 }
 
 // collectReferences returns the member reference, or "", of each element at path.
-func collectReferences(members object, path string) (texts []string) {
+func collectReferences(members rawjson.Object, path string) (texts []string) {
 	for _, element := range collectElements(members, path) {
-		texts = append(texts, element.getString("reference"))
+		texts = append(texts, element.GetString("reference"))
 	}
 	return texts
 }
 
-func collectElements(members object, path string) (elements []object) {
+func collectElements(members rawjson.Object, path string) (elements []rawjson.Object) {
 	name, remainingPath, isNested := strings.Cut(path, ".")
-	for _, element := range splitArray(members.getValue(name)) {
+	for _, element := range rawjson.SplitArray(members.GetValue(name)) {
 		if isNested {
-			elements = append(elements, collectElements(splitObject(element), remainingPath)...)
+			elements = append(elements, collectElements(rawjson.SplitObject(element), remainingPath)...)
 		} else {
-			elements = append(elements, splitObject(element))
+			elements = append(elements, rawjson.SplitObject(element))
 		}
 	}
 	return elements

@@ -6,9 +6,12 @@ import (
 	"encoding/hex"
 	"fmt"
 	"regexp"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 // Digest identifies a version of a resource. Whitespace, member order and escapes do not affect it.
@@ -44,25 +47,27 @@ func (d Digest) String() string {
 
 // canonicalizeResource validates text as JSON, including UTF-8 and unique member names.
 // It returns the members in canonical form.
-func canonicalizeResource(text []byte) (object, Digest, error) {
+func canonicalizeResource(text []byte) (rawjson.Object, Digest, error) {
 	canonical := jsontext.Value(bytes.Clone(text))
 	if err := canonical.Canonicalize(); err != nil {
 		return nil, Digest{}, err
 	}
 	digest := Digest{Notation: hashNotation(text)}
-	members, hash := splitObject(canonical), sha256.New()
+	members, hash := rawjson.SplitObject(canonical), sha256.New()
 	for _, m := range members {
-		if m.name == "meta" {
-			sum := sha256.Sum256(m.value)
+		if m.Name == "meta" {
+			sum := sha256.Sum256(m.Value)
 			copy(digest.Meta[:], sum[:])
 		} else {
-			hash.Write(quoteString(m.name))
-			hash.Write(m.value)
+			hash.Write(rawjson.QuoteString(m.Name))
+			hash.Write(m.Value)
 		}
 	}
 	copy(digest.Content[:], hash.Sum(nil))
 	return members, digest, nil
 }
+
+var decoderPool = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
 
 // hashNotation returns Digest.Notation of text, which is valid JSON. A sum does not depend on the order of members.
 func hashNotation(text []byte) (notation uint32) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 const medicationMember = "medicationReference"
@@ -32,49 +34,49 @@ func appendMedicationReferences(references []MedicationReference, name string, v
 	if name != medicationMember && !bytes.Contains(value, []byte("edication")) { // of the type, or of medicationMember
 		return references
 	}
-	for _, element := range splitArray(value) {
-		members := splitObject(element)
-		text := members.getString("reference")
-		target, isRequired := parseReference(text), slices.Contains(drugMembers, name) && members.getString("display") == ""
+	for _, element := range rawjson.SplitArray(value) {
+		members := rawjson.SplitObject(element)
+		text := members.GetString("reference")
+		target, isRequired := ParseReference(text), slices.Contains(drugMembers, name) && members.GetString("display") == ""
 		if name == medicationMember {
 			target = parseMedicationReference(text)
 		}
-		isLocal := target.name.IsMedication() && target.baseURL == ""
-		isDrug := target.name.IsMedication() && slices.Contains(drugMembers, name)
+		isLocal := target.Name.IsMedication() && target.BaseURL == ""
+		isDrug := target.Name.IsMedication() && slices.Contains(drugMembers, name)
 		if isLocal || isDrug || name == medicationMember && text != "" && !strings.HasPrefix(text, "#") {
-			references = append(references, MedicationReference{text, target.name, isLocal, isRequired})
+			references = append(references, MedicationReference{text, target.Name, isLocal, isRequired})
 		}
 		for _, child := range members {
-			references = appendMedicationReferences(references, child.name, child.value)
+			references = appendMedicationReferences(references, child.Name, child.Value)
 		}
 	}
 	return references
 }
 
 // parseMedicationReference also accepts urn:uuid:<id>, which an export that was converted from Bundles can have.
-func parseMedicationReference(text string) reference {
-	return parseReference(strings.Replace(text, "urn:uuid:", "Medication/", 1))
+func parseMedicationReference(text string) Reference {
+	return ParseReference(strings.Replace(text, "urn:uuid:", "Medication/", 1))
 }
 
-func getMedicationText(members object) string {
-	return splitObject(members.getValue(medicationMember)).getString("reference")
+func getMedicationText(members rawjson.Object) string {
+	return rawjson.SplitObject(members.GetValue(medicationMember)).GetString("reference")
 }
 
 // findMedication returns the target of medicationReference if that is a Medication of the server at baseURL.
-func findMedication(members object, baseURL string) reference {
-	if target := parseMedicationReference(getMedicationText(members)); target.name.IsMedication() && !target.isExternal(baseURL) {
+func findMedication(members rawjson.Object, baseURL string) Reference {
+	if target := parseMedicationReference(getMedicationText(members)); target.Name.IsMedication() && !target.isExternal(baseURL) {
 		return target
 	}
-	return reference{}
+	return Reference{}
 }
 
 // rewriteMedication makes the resource's medicationReference target, unless that is empty. Only a relative
 // and unversioned reference resolves to the fullUrl of the Medication in the list.
-func (r *Resource) rewriteMedication(members object, target Name) (isRewritten bool) {
+func (r *Resource) rewriteMedication(members rawjson.Object, target Name) (isRewritten bool) {
 	if target == "" || getMedicationText(members) == string(target) {
 		return false
 	}
-	r.Text = replaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
+	r.Text = ReplaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
 		if pointer == "/medicationReference/reference" {
 			return string(target)
 		}
@@ -88,13 +90,13 @@ func (r *Resource) rewriteDrugs(baseURL string) (isRewritten bool) {
 	if baseURL == "" || !bytes.Contains(r.Text, []byte("Medication")) {
 		return false
 	}
-	r.Text = replaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
-		target := parseReference(text)
-		if target.baseURL != baseURL || !target.name.IsMedication() || !slices.Contains(drugMembers, pointer.Parent().LastToken()) {
+	r.Text = ReplaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
+		target := ParseReference(text)
+		if target.BaseURL != baseURL || !target.Name.IsMedication() || !slices.Contains(drugMembers, pointer.Parent().LastToken()) {
 			return text
 		}
 		isRewritten = true
-		return string(target.name)
+		return string(target.Name)
 	})
 	return isRewritten
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 var errSubsetted = errors.New(
@@ -18,22 +20,22 @@ var partialIssueCodes = []string{"incomplete", "timeout", "too-costly", "throttl
 
 // checkCompleteness refuses a line by which a server says that its export lacks resources or elements.
 // mayBeListed means that some version of the resource can be in a list.
-func checkCompleteness(resourceType string, members object, mayBeListed bool) error {
+func checkCompleteness(resourceType string, members rawjson.Object, mayBeListed bool) error {
 	if resourceType == "OperationOutcome" {
 		return checkIssues(members)
 	}
-	if mayBeListed && hasLabel(members, "SUBSETTED") {
+	if mayBeListed && HasLabel(members, "SUBSETTED") {
 		return errSubsetted
 	}
 	return nil
 }
 
-func checkIssues(outcome object) error {
-	for _, element := range splitArray(outcome.getValue("issue")) {
-		issue := splitObject(element)
-		severity, code := issue.getString("severity"), issue.getString("code")
+func checkIssues(outcome rawjson.Object) error {
+	for _, element := range rawjson.SplitArray(outcome.GetValue("issue")) {
+		issue := rawjson.SplitObject(element)
+		severity, code := issue.GetString("severity"), issue.GetString("code")
 		if severity == "error" || severity == "fatal" || slices.Contains(partialIssueCodes, code) {
-			details := cmp.Or(issue.getString("diagnostics"), splitObject(issue.getValue("details")).getString("text"))
+			details := cmp.Or(issue.GetString("diagnostics"), rawjson.SplitObject(issue.GetValue("details")).GetString("text"))
 			return fmt.Errorf(
 				"the export is partial: its OperationOutcome has the severity %.16q and the code %.32q: %.200q; "+
 					"export again, or import only the other files, with --allow-gap in place of --complete and --since",
@@ -49,21 +51,23 @@ func checkIssues(outcome object) error {
 // alterationCodes are the security labels of HL7's ObservationValue which say that content was withheld or obscured.
 var alterationCodes = []string{"REDACTED", "MASKED", "ABSTRED", "AGGRED", "ANONYED", "PSEUDED"}
 
-// hasLabel reports whether meta.tag or meta.security has one of codes.
-func hasLabel(members object, codes ...string) bool {
-	meta := splitObject(members.getValue("meta"))
-	isListed := func(coding jsontext.Value) bool { return slices.Contains(codes, splitObject(coding).getString("code")) }
-	return slices.ContainsFunc(splitArray(meta.getValue("tag")), isListed) ||
-		slices.ContainsFunc(splitArray(meta.getValue("security")), isListed)
+// HasLabel reports whether meta.tag or meta.security has one of codes.
+func HasLabel(members rawjson.Object, codes ...string) bool {
+	meta := rawjson.SplitObject(members.GetValue("meta"))
+	isListed := func(coding jsontext.Value) bool {
+		return slices.Contains(codes, rawjson.SplitObject(coding).GetString("code"))
+	}
+	return slices.ContainsFunc(rawjson.SplitArray(meta.GetValue("tag")), isListed) ||
+		slices.ContainsFunc(rawjson.SplitArray(meta.GetValue("security")), isListed)
 }
 
 // lacksContent reports whether a resource is redacted, or has nothing but its name and meta, as the markers
 // do that some servers export for deleted resources.
-func lacksContent(resourceType string, members object) bool {
-	isContent := func(m member) bool { return m.name != "resourceType" && m.name != "id" && m.name != "meta" }
-	isEmpty := members.findMember("id") >= 0 && !slices.ContainsFunc(members, isContent)
+func lacksContent(resourceType string, members rawjson.Object) bool {
+	isContent := func(m rawjson.Member) bool { return m.Name != "resourceType" && m.Name != "id" && m.Name != "meta" }
+	isEmpty := members.FindMember("id") >= 0 && !slices.ContainsFunc(members, isContent)
 	if isEmpty && resourceType == patientType { // that is also a valid Patient, so only an extension makes it a marker
-		isEmpty = splitObject(members.getValue("meta")).findMember("extension") >= 0
+		isEmpty = rawjson.SplitObject(members.GetValue("meta")).FindMember("extension") >= 0
 	}
-	return isEmpty || hasLabel(members, alterationCodes...)
+	return isEmpty || HasLabel(members, alterationCodes...)
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 // Demographics are the members of a Patient that identify its person.
@@ -25,18 +27,18 @@ type HumanName struct {
 
 // ParseDemographics requires valid JSON. A member of another type than FHIR specifies counts as absent.
 func ParseDemographics(patient []byte) Demographics {
-	members := splitObject(patient)
-	demographics := Demographics{BirthDate: members.getString("birthDate")}
-	demographics.BirthOrder, _ = strconv.Atoi(string(members.getValue("multipleBirthInteger")))
-	for _, element := range splitArray(members.getValue("name")) {
-		name := splitObject(element)
-		given := append(splitArray(name.getValue("given")), nil, nil) // an absent name decodes as ""
+	members := rawjson.SplitObject(patient)
+	demographics := Demographics{BirthDate: members.GetString("birthDate")}
+	demographics.BirthOrder, _ = strconv.Atoi(string(members.GetValue("multipleBirthInteger")))
+	for _, element := range rawjson.SplitArray(members.GetValue("name")) {
+		name := rawjson.SplitObject(element)
+		given := append(rawjson.SplitArray(name.GetValue("given")), nil, nil) // an absent name decodes as ""
 		demographics.Names = append(demographics.Names, HumanName{
-			Use:         name.getString("use"),
-			Text:        name.getString("text"),
-			Family:      name.getString("family"),
-			Given:       decodeString(given[0]),
-			SecondGiven: decodeString(given[1]),
+			Use:         name.GetString("use"),
+			Text:        name.GetString("text"),
+			Family:      name.GetString("family"),
+			Given:       rawjson.DecodeString(given[0]),
+			SecondGiven: rawjson.DecodeString(given[1]),
 		})
 	}
 	return demographics
@@ -50,7 +52,7 @@ type PersonHashes [2]uint64
 func HashPerson(patient []byte) (hashes PersonHashes) {
 	members, _, _ := canonicalizeResource(patient)
 	for index, name := range []string{"name", "birthDate"} {
-		if value := members.getValue(name); value != nil {
+		if value := members.GetValue(name); value != nil {
 			hashes[index] = xxh3.Hash(value)
 		}
 	}
@@ -65,12 +67,12 @@ func (e *Entry) GetSourceName() string {
 
 // ListMergedPatients returns the references of a Patient's links by which its source has merged it with another.
 func ListMergedPatients(patient []byte) (references []string) {
-	members := splitObject(patient)
-	for _, element := range splitArray(members.getValue("link")) {
-		link := splitObject(element)
-		other := splitObject(link.getValue("other")).getString("reference")
+	members := rawjson.SplitObject(patient)
+	for _, element := range rawjson.SplitArray(members.GetValue("link")) {
+		link := rawjson.SplitObject(element)
+		other := rawjson.SplitObject(link.GetValue("other")).GetString("reference")
 		// A patient map can give both patients one ID, and then they have one chart.
-		if strings.HasPrefix(link.getString("type"), "replace") && other != patientType+"/"+members.getString("id") {
+		if strings.HasPrefix(link.GetString("type"), "replace") && other != patientType+"/"+members.GetString("id") {
 			references = append(references, other)
 		}
 	}

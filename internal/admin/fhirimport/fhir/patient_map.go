@@ -61,15 +61,15 @@ func (m *PatientMap) GetChartID(sourceID string) string {
 }
 
 // formatKeys returns the sorted keys of the patients' lists of resourceType, and the source's ID of the patient of each.
-func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys []string, owners []string, err error) {
+func (m *PatientMap) formatKeys(patients []Reference, resourceType string) (keys []string, owners []string, err error) {
 	for _, patient := range patients {
-		id := m.GetChartID(patient.getID())
+		id := m.GetChartID(patient.GetID())
 		if id == "" {
-			return nil, nil, fmt.Errorf("the patient map has no source_id %q", patient.getID())
+			return nil, nil, fmt.Errorf("the patient map has no source_id %q", patient.GetID())
 		}
-		key := patientType + "/" + id + "/" + resourceType
+		key := FormatListKey(id, resourceType)
 		if index, isRepeated := slices.BinarySearch(keys, key); !isRepeated {
-			keys, owners = slices.Insert(keys, index, key), slices.Insert(owners, index, patient.getID())
+			keys, owners = slices.Insert(keys, index, key), slices.Insert(owners, index, patient.GetID())
 		}
 	}
 	return keys, owners, nil
@@ -78,7 +78,7 @@ func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys
 // rewriteIDs returns text, which is valid JSON, with the cluster's IDs in its references to the
 // patients of the server at baseURL, and in its own id if isPatient.
 func (m *PatientMap) rewriteIDs(text []byte, source, baseURL string, isPatient bool) []byte {
-	return replaceStrings(text, func(pointer jsontext.Pointer, value string) string {
+	return ReplaceStrings(text, func(pointer jsontext.Pointer, value string) string {
 		switch {
 		case pointer.LastToken() == "reference":
 			return m.rewriteReference(value, source, baseURL)
@@ -92,12 +92,12 @@ func (m *PatientMap) rewriteIDs(text []byte, source, baseURL string, isPatient b
 // rewriteReference gives a reference to an unmapped patient another base URL, because
 // its ID may belong to another person in the cluster.
 func (m *PatientMap) rewriteReference(text, source, baseURL string) string {
-	target := parseReference(text)
-	if !target.isPatient() || target.baseURL != "" && target.baseURL != baseURL {
+	target := ParseReference(text)
+	if !target.isPatient() || target.BaseURL != "" && target.BaseURL != baseURL {
 		return text
 	}
-	if id := m.GetPatientID(HashPatientID(target.getID())); id != "" {
+	if id := m.GetPatientID(HashPatientID(target.GetID())); id != "" {
 		return patientType + "/" + id
 	}
-	return FormatFullURL(source, unmappedSegment+"/"+target.name)
+	return FormatFullURL(source, unmappedSegment+"/"+target.Name)
 }

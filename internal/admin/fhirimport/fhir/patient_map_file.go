@@ -57,10 +57,10 @@ func parsePatientMap(input io.Reader) (*PatientMap, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		getID := func(column string) string {
+		GetID := func(column string) string {
 			return strings.TrimPrefix(table.GetField(fields, column), patientType+"/")
 		}
-		row := mapRow{line, getID("source_id"), getID("patient_id"), getID("same_as")}
+		row := mapRow{line, GetID("source_id"), GetID("patient_id"), GetID("same_as")}
 		if err := m.addRow(row, targetLines); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
@@ -76,7 +76,7 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 		return fmt.Errorf("patient_id is %.64q, which looks like an ID that a spreadsheet has saved as a number; "+
 			"format the column as text, and fill it again", row.patientID)
 	}
-	if err := cmp.Or(validateID("source_id", row.sourceID), validateID("patient_id", row.patientID)); err != nil {
+	if err := cmp.Or(ValidateID("source_id", row.sourceID), ValidateID("patient_id", row.patientID)); err != nil {
 		return err
 	}
 	patient, target := HashPatientID(row.sourceID), HashPatientID(row.patientID)

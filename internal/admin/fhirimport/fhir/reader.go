@@ -213,9 +213,9 @@ func (r *reader) parseLine(input line) ([]Resource, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case expectedType != "" && members.getString("resourceType") != expectedType:
+	case expectedType != "" && members.GetString("resourceType") != expectedType:
 		return nil, fmt.Errorf("resourceType is %.64q, and the file's type in the manifest is %.64q",
-			members.getString("resourceType"), expectedType)
+			members.GetString("resourceType"), expectedType)
 	case input.position.getFileIndex() >= len(r.options.Paths):
 		return parseDeletions(members)
 	case isLogEvent(members):

@@ -46,7 +46,7 @@ var statusFilterPattern = regexp.MustCompile(`[?&]([a-z]+-)?status[:=]`)
 func parseRequest(requestURL string) (request Request, err error) {
 	operation, query, _ := strings.Cut(requestURL, "?")
 	resourceURL, _ := cutLastSegment(operation)
-	subject := parseReference(resourceURL) // zero for an export of all patients
+	subject := ParseReference(resourceURL) // zero for an export of all patients
 	// Servers repeat the URL as they received it, often with the plus sign of a time zone unescaped.
 	parameters, err := url.ParseQuery(strings.ReplaceAll(query, "+", "%2B"))
 	if err != nil {
@@ -67,8 +67,8 @@ func parseRequest(requestURL string) (request Request, err error) {
 			return request, fmt.Errorf("_type has %.64q, expected a FHIR type such as AllergyIntolerance", resourceType)
 		}
 	}
-	if subject.name.GetType() == "Group" {
-		request.groupID = subject.getID()
+	if subject.Name.GetType() == "Group" {
+		request.groupID = subject.GetID()
 	}
 	filters := filterSeparatorPattern.ReplaceAllString(strings.Join(parameters["_typeFilter"], ","), "\n$1")
 	request.filters = slices.Sorted(strings.SplitSeq(filters, "\n"))

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 const patientType = "Patient"
@@ -30,7 +32,8 @@ func IsValidType(resourceType string) bool {
 	return len(resourceType) <= maxTypeBytes && typePattern.MatchString(resourceType)
 }
 
-func validateID(name, id string) error {
+// ValidateID returns an error unless id can identify a resource. name is what the error calls it.
+func ValidateID(name, id string) error {
 	if len(id) > maxIDBytes || !idPattern.MatchString(id) {
 		return fmt.Errorf("%s is %.64q, expected 1 to %d letters, digits, '-', '.' or '_'", name, id, maxIDBytes)
 	}
@@ -49,7 +52,7 @@ func (n Name) GetType() string {
 // IsValid reports whether n is a name that an export could have.
 func (n Name) IsValid() bool {
 	resourceType, id, _ := strings.Cut(string(n), "/")
-	return IsValidType(resourceType) && validateID("id", id) == nil
+	return IsValidType(resourceType) && ValidateID("id", id) == nil
 }
 
 // IsMedication reports whether n is a Medication, which belongs to the lists that reference it.
@@ -70,12 +73,12 @@ func ParseDescription(text []byte) Description {
 	return describeResource(members, digest)
 }
 
-func describeResource(members object, digest Digest) Description {
-	id := members.getString("id")
+func describeResource(members rawjson.Object, digest Digest) Description {
+	id := members.GetString("id")
 	if id == "" {
 		id = hex.EncodeToString(digest.Content[:])
 	}
-	return Description{Name: Name(members.getString("resourceType") + "/" + id), Digest: digest}
+	return Description{Name: Name(members.GetString("resourceType") + "/" + id), Digest: digest}
 }
 
 // Resource is one resource of an export, or the deletion of one.
@@ -96,7 +99,7 @@ type Resource struct {
 }
 
 // parseObject validates one line of a file.
-func parseObject(line []byte) (object, Digest, error) {
+func parseObject(line []byte) (rawjson.Object, Digest, error) {
 	if line[0] != '{' {
 		return nil, Digest{}, errors.New("the line is not a JSON object; expected NDJSON with one resource per line")
 	}
@@ -111,26 +114,26 @@ func parseObject(line []byte) (object, Digest, error) {
 }
 
 // parseResource finds the lists of line, which has the given members and digest.
-func parseResource(line []byte, members object, digest Digest, options Options) (Resource, error) {
-	resourceType, id := members.getString("resourceType"), members.getString("id")
-	if members.findMember("transactionTime") >= 0 {
+func parseResource(line []byte, members rawjson.Object, digest Digest, options Options) (Resource, error) {
+	resourceType, id := members.GetString("resourceType"), members.GetString("id")
+	if members.FindMember("transactionTime") >= 0 {
 		return Resource{}, errors.New("the line is a manifest, expected a resource; pass the file with --manifest")
 	}
 	if !IsValidType(resourceType) {
 		return Resource{}, fmt.Errorf("resourceType is %.64q, expected a FHIR type such as AllergyIntolerance", resourceType)
 	}
-	if !members.isOptionalString("id") {
+	if !members.IsOptionalString("id") {
 		return Resource{}, errors.New("id is not a JSON string")
 	}
 	if id != "" || resourceType == patientType {
-		if err := validateID("id", id); err != nil {
+		if err := ValidateID("id", id); err != nil {
 			return Resource{}, err
 		}
 	}
-	if resourceType == "Bundle" && members.getString("type") != "document" && members.getString("type") != "message" {
+	if resourceType == "Bundle" && members.GetString("type") != "document" && members.GetString("type") != "message" {
 		return Resource{}, errors.New("the line is a Bundle, expected one resource per line; pass a file of deletions with --deleted")
 	}
-	patients, err := findPatients(resourceType, members, options.BaseURL)
+	patients, err := FindPatients(resourceType, members, options.BaseURL)
 	resource := Resource{Description: describeResource(members, digest), Text: line}
 	mayBeListed := len(patients) > 0 || MayBeListed(resourceType)
 	resource.IsIncomplete = mayBeListed && lacksContent(resourceType, members)
@@ -147,8 +150,8 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	}
 	medication := findMedication(members, options.BaseURL)
 	for _, target := range append(patients, medication) {
-		if target.name != "" && resourceType != patientType {
-			resource.baseURLs = append(resource.baseURLs, target.baseURL)
+		if target.Name != "" && resourceType != patientType {
+			resource.baseURLs = append(resource.baseURLs, target.BaseURL)
 		}
 	}
 	if resource.Keys, resource.Patients, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
@@ -158,11 +161,11 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
 	resource.IsExcluded = options.ExcludedStatuses.excludesResource(resourceType, members)
-	isRewritten := resource.rewriteMedication(members, medication.name)
+	isRewritten := resource.rewriteMedication(members, medication.Name)
 	isRewritten = resource.rewriteDrugs(options.BaseURL) || isRewritten
 	if options.PatientMap != nil && len(patients) > 0 {
 		isPatient := resourceType == patientType
-		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, cmp.Or(options.BaseURL, patients[0].baseURL), isPatient)
+		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, cmp.Or(options.BaseURL, patients[0].BaseURL), isPatient)
 		isRewritten = true
 	}
 	if isRewritten {
@@ -171,12 +174,12 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	return resource, err
 }
 
-func parseLastUpdated(members object) (int64, error) {
-	meta := splitObject(members.getValue("meta"))
-	if !meta.isOptionalString("lastUpdated") {
+func parseLastUpdated(members rawjson.Object) (int64, error) {
+	meta := rawjson.SplitObject(members.GetValue("meta"))
+	if !meta.IsOptionalString("lastUpdated") {
 		return 0, errors.New("meta.lastUpdated is not a JSON string")
 	}
-	return parseInstant("meta.lastUpdated", meta.getString("lastUpdated"))
+	return parseInstant("meta.lastUpdated", meta.GetString("lastUpdated"))
 }
 
 // leapSecondPattern matches the second 60, which FHIR allows and the time package does not.
@@ -200,8 +203,8 @@ func parseInstant(name, text string) (int64, error) {
 }
 
 // parseDeletions reads one line of a bulk export's file of deletions: a Bundle of DELETE requests.
-func parseDeletions(members object) ([]Resource, error) {
-	if resourceType := members.getString("resourceType"); resourceType != "Bundle" {
+func parseDeletions(members rawjson.Object) ([]Resource, error) {
+	if resourceType := members.GetString("resourceType"); resourceType != "Bundle" {
 		return nil, fmt.Errorf("resourceType is %.64q, expected a Bundle of DELETE requests in a file of deletions", resourceType)
 	}
 	deletedAt, err := parseLastUpdated(members)
@@ -209,16 +212,16 @@ func parseDeletions(members object) ([]Resource, error) {
 		return nil, err
 	}
 	var deletions []Resource
-	for index, entry := range splitArray(members.getValue("entry")) {
-		request := splitObject(splitObject(entry).getValue("request"))
-		method, url := request.getString("method"), request.getString("url")
-		target := parseReference(url)
-		if method != "DELETE" || target.name == "" {
+	for index, entry := range rawjson.SplitArray(members.GetValue("entry")) {
+		request := rawjson.SplitObject(rawjson.SplitObject(entry).GetValue("request"))
+		method, url := request.GetString("method"), request.GetString("url")
+		target := ParseReference(url)
+		if method != "DELETE" || target.Name == "" {
 			return nil, fmt.Errorf("entry[%d].request has the method %.16q and the url %.128q, expected DELETE and <type>/<id>", index, method, url)
 		}
-		deletion := Resource{Description: Description{Name: target.name}, UpdatedAt: deletedAt}
-		if target.baseURL != "" {
-			deletion.baseURLs = []string{target.baseURL}
+		deletion := Resource{Description: Description{Name: target.Name}, UpdatedAt: deletedAt}
+		if target.BaseURL != "" {
+			deletion.baseURLs = []string{target.BaseURL}
 		}
 		deletions = append(deletions, deletion)
 	}
@@ -226,6 +229,6 @@ func parseDeletions(members object) ([]Resource, error) {
 }
 
 // isLogEvent recognizes a line of the log.ndjson that bulk data clients write beside an export.
-func isLogEvent(members object) bool {
-	return members.findMember("resourceType") < 0 && members.findMember("eventId") >= 0
+func isLogEvent(members rawjson.Object) bool {
+	return members.FindMember("resourceType") < 0 && members.FindMember("eventId") >= 0
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 // endedStatuses are the codes of R4 that can mean that a resource no longer applies to the patient. Only these
@@ -38,17 +40,17 @@ func ParseExcludedStatuses(texts []string) (ExcludedStatuses, error) {
 }
 
 // excludesResource checks the member status, and the two coded statuses that an allergy or a condition has instead.
-func (e ExcludedStatuses) excludesResource(resourceType string, members object) bool {
+func (e ExcludedStatuses) excludesResource(resourceType string, members rawjson.Object) bool {
 	statuses := e[resourceType]
 	if len(statuses) == 0 {
 		return false
 	}
-	isExcluded := slices.Contains(statuses, members.getString("status"))
+	isExcluded := slices.Contains(statuses, members.GetString("status"))
 	for _, name := range []string{"clinicalStatus", "verificationStatus"} {
-		for _, element := range splitArray(splitObject(members.getValue(name)).getValue("coding")) {
-			coding := splitObject(element)
-			isStandard := strings.HasPrefix(coding.getString("system"), "http://terminology.hl7.org/CodeSystem/")
-			isExcluded = isExcluded || (isStandard && slices.Contains(statuses, coding.getString("code")))
+		for _, element := range rawjson.SplitArray(rawjson.SplitObject(members.GetValue(name)).GetValue("coding")) {
+			coding := rawjson.SplitObject(element)
+			isStandard := strings.HasPrefix(coding.GetString("system"), "http://terminology.hl7.org/CodeSystem/")
+			isExcluded = isExcluded || (isStandard && slices.Contains(statuses, coding.GetString("code")))
 		}
 	}
 	return isExcluded

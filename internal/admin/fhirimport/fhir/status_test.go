@@ -1,6 +1,10 @@
 package fhir
 
-import "testing"
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/rawjson"
+)
 
 func TestOnlyEndedStatusesCanBeExcluded(t *testing.T) {
 	for _, text := range []string{"stopped", "MedicationRequest=", "MedicationRequest=active", "MedicationOrder=stopped", "Patient=inactive"} {
@@ -23,7 +27,7 @@ func TestExclusionUsesOnlyTheResourcesOwnStandardStatus(t *testing.T) {
 		`{"clinicalStatus":{"coding":[{"system":"urn:local","code":"resolved"}]}}`:         false,
 		`{"contained":[{"status":"resolved"}]}`:                                            false,
 	} {
-		if actual := excluded.excludesResource("Condition", splitObject([]byte(text))); actual != expected {
+		if actual := excluded.excludesResource("Condition", rawjson.SplitObject([]byte(text))); actual != expected {
 			t.Errorf("excludesResource(%s) = %t, expected %t", text, actual, expected)
 		}
 	}
