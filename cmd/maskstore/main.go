@@ -91,6 +91,8 @@ func newRootCommand() *cobra.Command {
 
 		newKeyCommand(),
 
+		newTokenCommand(),
+
 		newClusterCommand(),
 
 		newSettleCommand(),

@@ -28,6 +28,8 @@ const (
 	batchBufferBytes = 32 << 10
 	// keyChunkBytes is how much of a key is encoded at once. An escape takes up to 6 times its text.
 	keyChunkBytes = 4 << 10
+
+	byteOrderMark = "\uFEFF"
 )
 
 // batchResult is the result for one key. It has either Value, Version and Writer, or Code and Detail.

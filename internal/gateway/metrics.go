@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/audit"
 	"pickett.example/maskstore/internal/gateway/limits"
+	"pickett.example/maskstore/internal/token"
 )
 
 // metrics has labels only from fixed sets, never from a request.
@@ -45,6 +48,7 @@ func newMetrics(registry prometheus.Registerer, auditLog *audit.Log, memory *lim
 		}
 	}
 	m.refusals.WithLabelValues(problemUnauthorized.Code)
+	m.refusals.WithLabelValues(problemForbidden.Code)
 	m.refusals.WithLabelValues(problemOverloaded.Code)
 	return m
 }
@@ -64,6 +68,30 @@ func registerMemoryGauges(factory promauto.Factory, memory *limits.Memory) {
 			_, waiterCount := memory.GetUsage(class)
 			return float64(waiterCount)
 		})
+	}
+}
+
+var tokenExpiryDescription = prometheus.NewDesc("maskstore_gateway_token_expiry_timestamp_seconds",
+	"When the first token with this name expires, in Unix time, or +Inf for never.", []string{"client"}, nil)
+
+// tokenCollector exports the expiries of the current tokens at each scrape.
+type tokenCollector struct{ tokens *token.Set }
+
+func (tokenCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- tokenExpiryDescription
+}
+
+func (c tokenCollector) Collect(output chan<- prometheus.Metric) {
+	expiries := map[string]float64{} // Several lines of the token file may have one name.
+	for t := range c.tokens.All() {
+		if !t.ExpiresAt.IsZero() {
+			expiries[t.Name] = float64(t.ExpiresAt.Unix())
+		} else if expiries[t.Name] == 0 {
+			expiries[t.Name] = math.Inf(1)
+		}
+	}
+	for name, expiry := range expiries {
+		output <- prometheus.MustNewConstMetric(tokenExpiryDescription, prometheus.GaugeValue, expiry, name)
 	}
 }
 

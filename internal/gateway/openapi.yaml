@@ -54,6 +54,7 @@ paths:
             application/octet-stream:
               schema: {type: string, format: binary}
         "304": {$ref: "#/components/responses/NotModified"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/IncompleteList"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
@@ -85,6 +86,7 @@ paths:
             schema: {type: string, format: binary, maxLength: 4194304}
       responses:
         "204": {$ref: "#/components/responses/Written"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         "428": {$ref: "#/components/responses/RequestIDRequired"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -116,6 +118,7 @@ paths:
                   value: {nullable: true}
       responses:
         "204": {$ref: "#/components/responses/Written"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/PatchConflict"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
@@ -130,6 +133,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "204": {$ref: "#/components/responses/Written"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         "428": {$ref: "#/components/responses/RequestIDRequired"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -184,7 +188,10 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
-    bearerToken: {type: http, scheme: bearer}
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: A token from `maskstore token add`. Its scope names the keys that it may read or write.
   parameters:
     IdempotencyKey:
       name: Idempotency-Key
@@ -210,6 +217,9 @@ components:
       content: &problem
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
+    Forbidden:
+      description: The key is outside the token's scope. A write had no effect.
+      content: *problem
     NotModified:
       description: The record matches If-None-Match.
       headers:
@@ -246,6 +256,7 @@ components:
         - unknown_route
         - connection_closed
         - unauthorized
+        - forbidden
         - not_found
         - method_not_allowed
         - request_timeout

@@ -24,6 +24,8 @@ const (
 	conditionalSuffix = "_if"
 )
 
+func isRead(operation string) bool { return operation == operationGet }
+
 // operationMemory obtains the memory of one operation on the cluster, for a record whose value has currentBytes.
 type operationMemory interface {
 	getReservation() *limits.Reservation
@@ -60,13 +62,13 @@ type storeCall func(ctx context.Context, timeout time.Duration, limit *records.M
 // record's size becomes known. The operation then waits outside the store and outside its timeout, and starts again.
 // That is safe for a write too, because every write has a request ID.
 // currentBytes is the expected size of the record's value. The caller releases the reservation of memory.
-func (h *handler) runOperation(c *call, memory operationMemory, currentBytes int, callStore storeCall) error {
+func (h *handler) runOperation(c *call, operation, key string, memory operationMemory, currentBytes int, callStore storeCall) error {
 	timeout := h.timeout
 	var unknownOutcome error // of an earlier call
 	for {
 		valueBytes, refusal := memory.reserve(currentBytes)
 		if refusal == nil {
-			refusal = h.authorizeOperation(c)
+			refusal = h.checkAccess(c, operation, key)
 		}
 		if refusal != nil {
 			return cmp.Or(unknownOutcome, error(refusal))
@@ -103,15 +105,6 @@ func runWatched(reservation *limits.Reservation, timeout time.Duration, limit *r
 	return err
 }
 
-// authorizeOperation precedes each call of the store, whatever its route. It checks the token again, because
-// a caller can delay its body, or the results of a batch, until after the token's revocation.
-func (h *handler) authorizeOperation(c *call) *problem {
-	if _, isValid := h.tokens.authenticate(c.request.Header.Get("Authorization")); !isValid {
-		return problemUnauthorized.withDetail("the token was revoked during the request")
-	}
-	return nil
-}
-
 // readResult is a record as the gateway may disclose it.
 type readResult struct {
 	maskstore.Record
@@ -126,7 +119,7 @@ func (h *handler) readRecord(c *call, key string, memory operationMemory) (recor
 	if h.auditLog.CheckBlocked() != nil {
 		return readResult{}, newAuditProblem()
 	}
-	err := h.runOperation(c, memory, 0, func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
+	err := h.runOperation(c, operationGet, key, memory, 0, func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
 		record.Record, err = h.store.Get(ctx, key, limit)
 		return err
 	})
@@ -158,12 +151,12 @@ func (h *handler) readRecord(c *call, key string, memory operationMemory) (recor
 }
 
 func (h *handler) observeOperation(entry audit.Entry, startedAt time.Time, failure *problem) {
-	if getOutcome(failure) == problemOverloaded.Code {
+	if outcome := getOutcome(failure); outcome == problemOverloaded.Code || outcome == problemForbidden.Code {
 		h.metrics.refusals.WithLabelValues(failure.Code).Inc()
 		return
 	}
 	operation := entry.Operation
-	if entry.IsConditional && operation != operationGet {
+	if entry.IsConditional && !isRead(operation) {
 		operation += conditionalSuffix
 	}
 	h.metrics.operations.WithLabelValues(operation, getOutcome(failure)).Inc()

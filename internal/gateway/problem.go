@@ -28,6 +28,7 @@ var (
 	problemUnknownRoute         = newProblem(http.StatusBadRequest, "unknown_route")
 	problemConnectionClosed     = newProblem(http.StatusBadRequest, "connection_closed")
 	problemUnauthorized         = newProblem(http.StatusUnauthorized, "unauthorized")
+	problemForbidden            = newProblem(http.StatusForbidden, "forbidden")
 	problemNotFound             = newProblem(http.StatusNotFound, "not_found")
 	problemMethodNotAllowed     = newProblem(http.StatusMethodNotAllowed, "method_not_allowed")
 	problemRequestTimeout       = newProblem(http.StatusRequestTimeout, "request_timeout")

@@ -20,6 +20,7 @@ import (
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/reload"
+	"pickett.example/maskstore/internal/token"
 )
 
 const (
@@ -80,7 +81,7 @@ func Serve(ctx context.Context, client *maskstore.Client, file config.Gateway, o
 	group.Go(func() error { defer cancel(); return serveHTTP(untilShutdown, listener, h) })
 	group.Go(func() error { return monitor.Serve(ctx, file.MonitorListen, registry, ready.check) })
 	group.Go(func() error { h.auditLog.FlushPeriodically(ctx); return nil })
-	group.Go(func() error { reload.Poll(ctx, options.Logger, "token file", h.tokens.reload); return nil })
+	group.Go(func() error { reload.Poll(ctx, options.Logger, "tokens", h.tokens.Reload); return nil })
 	if certificate != nil {
 		group.Go(func() error { reload.Poll(ctx, options.Logger, "HTTPS certificate", certificate.reload); return nil })
 	}
@@ -93,7 +94,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	if err != nil {
 		return nil, err
 	}
-	tokens, err := loadTokens(file.TokenFile)
+	tokens, err := token.LoadSet(file.TokenFile)
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +102,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	if err != nil {
 		return nil, err
 	}
+	registry.MustRegister(tokenCollector{tokens})
 	connections := newConnectionLimit()
 	memory := limits.NewMemory(limits.ComputeTotalBytes(options.HeapBytes), func() int { return getConnectionBytes(connections) })
 	return &handler{

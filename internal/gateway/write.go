@@ -69,7 +69,7 @@ func (h *handler) runWrite(c *call, w write, estimate memoryEstimate) (maskstore
 		record, err = h.store.Write(ctx, request)
 		return err
 	}
-	err := h.runOperation(c, memory, expectedBytes, callStore)
+	err := h.runOperation(c, w.operation, w.key, memory, expectedBytes, callStore)
 	if errors.Is(err, maskstore.ErrNotFound) && c.conditions.requiresOnlyExistence() {
 		return maskstore.Version{}, c.conditions.evaluate(maskstore.Version{}, false, problemPreconditionFailed)
 	}

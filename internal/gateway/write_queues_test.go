@@ -85,7 +85,7 @@ func TestEveryAcknowledgedWriteWithARequestIDIsStored(t *testing.T) {
 func TestQueuedWriteWithARevokedTokenIsRefused(t *testing.T) {
 	runWithSerialStore(t, func(t *testing.T, f *fixture) {
 		defer f.startPuts(2, time.Millisecond, "value")()
-		time.AfterFunc(turnDuration*3/2, func() { _, _ = revokingReader{strings.NewReader(""), f.handler.tokens}.Read(nil) })
+		time.AfterFunc(turnDuration*3/2, func() { _, _ = revokingReader{strings.NewReader(""), f}.Read(nil) })
 		if status := f.putWithRequestID("revoked"); status != http.StatusUnauthorized {
 			t.Errorf("status is %d, expected 401", status)
 		}

@@ -98,6 +98,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Operations through {{ $labels.instance }} are failing."
+      - alert: MaskstoreTokenExpiring
+        expr: 0 < maskstore_gateway_token_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The token {{ $labels.client }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
       - alert: MaskstoreHTTPSCertificateExpiring
         expr: maskstore_gateway_https_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
@@ -110,7 +115,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log and refuses operations."
       - alert: MaskstoreGatewayRefusingRequests
-        expr: rate(maskstore_gateway_refused_requests_total{code=~"overloaded|unauthorized"}[5m]) > 0.1
+        expr: rate(maskstore_gateway_refused_requests_total{code=~"overloaded|unauthorized|forbidden"}[5m]) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:

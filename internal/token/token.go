@@ -1,0 +1,76 @@
+// Package token stores and checks the bearer tokens of a gateway.
+//
+// A gateway has two sources of tokens. Its token file lists tokens with full access, in plain text. The token
+// directory beside it has one file for each scoped token, with the token's hash. docs/tokens.md describes both.
+package token
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// secretPrefix lets a scanner of logs or repositories recognize a token.
+const secretPrefix = "maskstore_"
+
+type digest = [sha256.Size]byte
+
+// Token is what a gateway knows about a token. It does not contain the secret that the caller sends.
+type Token struct {
+	Name      string    `json:"name"`
+	Scope     Scope     `json:"allow"`
+	ExpiresAt time.Time `json:"expires,omitzero"` // zero for never
+	Path      string    `json:"file"`
+	digest    digest
+}
+
+// IsExpired reports whether a gateway refuses t at the time now.
+func (t *Token) IsExpired(now time.Time) bool {
+	return !t.ExpiresAt.IsZero() && !now.Before(t.ExpiresAt)
+}
+
+// List returns the tokens of tokenFile and of its directory, sorted by name. Beside an error it returns the valid ones.
+func List(tokenFile string) ([]Token, error) {
+	unscoped, fileErr := readTokenFile(tokenFile)
+	scoped, directoryErr := readDirectory(GetDirectory(tokenFile))
+	tokens := slices.Concat(unscoped, scoped)
+	slices.SortStableFunc(tokens, func(a, b Token) int { return cmp.Compare(a.Name, b.Name) })
+	return tokens, errors.Join(fileErr, directoryErr)
+}
+
+// Add creates a token in the directory of tokenFile, and returns its secret, which is stored nowhere.
+func Add(tokenFile, name string, scope Scope, expiresAt time.Time) (secret string, err error) {
+	if err := ValidateName(name); err != nil {
+		return "", err
+	}
+	tokens, err := List(tokenFile)
+	if err != nil {
+		return "", err
+	}
+	if slices.ContainsFunc(tokens, func(token Token) bool { return token.Name == name }) {
+		return "", fmt.Errorf("a token named %q exists; revoke it first, or choose another name", name)
+	}
+	secret = secretPrefix + rand.Text() + rand.Text()
+	token := Token{Name: name, Scope: scope, ExpiresAt: expiresAt, digest: sha256.Sum256([]byte(secret))}
+	if err := createScopedFile(GetDirectory(tokenFile), token); err != nil {
+		return "", err
+	}
+	return secret, nil
+}
+
+// Revoke removes every token with the name from tokenFile and from its directory. An invalid file or line does not prevent that.
+func Revoke(tokenFile, name string) error {
+	wasScoped, directoryErr := removeScopedFile(GetDirectory(tokenFile), name)
+	wasUnscoped, fileErr := revokeLines(tokenFile, name)
+	if err := errors.Join(directoryErr, fileErr); err != nil {
+		return err
+	}
+	if !wasScoped && !wasUnscoped {
+		return fmt.Errorf("no token is named %q", name)
+	}
+	return nil
+}
