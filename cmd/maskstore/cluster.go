@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -42,19 +41,14 @@ func newClusterInventoryCommand() *cobra.Command {
 		if err := issuer.ConfirmState(a.command.Context()); err != nil {
 			return err
 		}
-		writer := csv.NewWriter(a.command.OutOrStdout())
-		rows := [][]string{{"id", "site", "address"}}
-		for _, server := range issuer.Map().Servers {
-			rows = append(rows, []string{server.ID, server.Site, server.Address})
-		}
-		return writer.WriteAll(rows)
+		return inventory.Write(a.command.OutOrStdout(), issuer.Map().Membership().ListTargetServers())
 	})
 }
 
 func newClusterPlanCommand() *cobra.Command {
 	command := addAdministration(&cobra.Command{
 		Use:     "plan --inventory FILE",
-		Short:   "Show the epochs and the data movement that an inventory needs",
+		Short:   "Show the epochs and copies that an inventory needs, and what the loss of each region or owner would cost",
 		Example: "  maskstore cluster plan --config admin.toml --inventory inventory.csv",
 		Args:    cobra.NoArgs,
 	}, func(a *administration, _ []string) error {
@@ -142,7 +136,7 @@ func runQuarantine(a *administration, arguments []string) error {
 			if err := membership.ConfirmMap(a); err != nil {
 				return nil, err
 			}
-			servers = a.Store().Map().Servers
+			servers = a.Store().Map().Membership().ListTargetServers()
 		}
 		return slices.DeleteFunc(slices.Clone(servers), func(server cluster.Server) bool {
 			return pki.GetSiteKey(server.Site) == pki.GetSiteKey(site)

@@ -9,9 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/domainloss"
 	"pickett.example/maskstore/internal/admin/inventory"
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/config"
 )
 
 // defaultRepairAgent runs on the administrator's machine.
@@ -27,8 +29,8 @@ func newInitCommand() *cobra.Command {
 		Long: `Create a cluster's map, certificate authority, secrets and host bundles.
 
 The inventory is a CSV file with the columns id, site and address, and optionally
-listen and monitor_listen. Each member of a group is at a different site, so it
-needs at least as many sites as the group size. No existing file is replaced.`,
+region, owner, listen and monitor_listen. Each member of a group is at a different site,
+so it needs at least as many sites as the group size. No existing file is replaced.`,
 		Example: "  maskstore init --inventory servers.csv --dir cluster \\\n    --repair-agent repair-1@north=10.0.0.11:7490 --repair-agent repair-2@south=10.0.0.12:7490",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -100,8 +102,22 @@ Back up these files now, keep them off the servers, and repeat after each change
 	if slices.Equal(inventory.GetServers(spec.RepairAgents), []cluster.Server{defaultRepairAgent}) {
 		summary += "\nThe only repair agent is on this machine. In production, name two or more with --repair-agent.\n"
 	}
-	_, err := io.WriteString(output, summary)
-	return err
+	if _, err := io.WriteString(output, summary); err != nil {
+		return err
+	}
+	return printDomainLosses(output, directory)
+}
+
+func printDomainLosses(output io.Writer, directory string) error {
+	admin, err := config.LoadClient(filepath.Join(directory, provision.AdminConfigFileName))
+	if err != nil {
+		return err
+	}
+	issuer, err := provision.OpenIssuer(admin)
+	if err != nil {
+		return err
+	}
+	return domainloss.ComputeReport(issuer.Map(), nil).WriteText(output)
 }
 
 // describeMissingSlack returns a line for each reserve that a cluster of this size lacks.

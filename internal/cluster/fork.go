@@ -30,11 +30,11 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	// A reverted change stays unfinished, so that its new and former members keep their copies.
 	next := m.NewSuccessor(m.Servers, m.PreviousServers)
 	if hasChangedServers(m) {
-		next = m.NewSuccessor(m.PreviousServers, m.PreviousServers)
+		next = m.NewSuccessorWith(m.PreviousMembership(), m.PreviousMembership())
 	} else if len(m.PreviousServers) == 0 && slices.ContainsFunc(forks, hasChangedServers) {
-		next = m.NewSuccessor(m.Servers, m.Servers)
+		next = m.NewSuccessorWith(m.Membership(), m.Membership())
 	}
-	next.ForkedMemberships = nil
+	next.ClearForkedMemberships()
 	for _, forked := range append([]*Map{m}, forks...) {
 		next.BallotEpoch = max(next.BallotEpoch, forked.BallotEpoch)
 		next.RegisterDeletionEpoch = max(next.RegisterDeletionEpoch, forked.RegisterDeletionEpoch)
@@ -42,16 +42,13 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 			next.BallotTime = forked.BallotTime
 		}
 		next.Recovery.mergeFork(&forked.Recovery)
-		for _, servers := range append([][]Server{forked.Servers}, forked.ForkedMemberships...) {
-			isSame := func(other []Server) bool { return slices.Equal(other, servers) }
-			if !isSame(next.Servers) && !slices.ContainsFunc(next.ForkedMemberships, isSame) {
-				next.ForkedMemberships = append(next.ForkedMemberships, servers)
-			}
+		for _, membership := range append([]Membership{forked.Membership()}, forked.ListForkedMemberships()...) {
+			next.addForkedMembership(membership)
 		}
 	}
 	// The skipped epochs pass through each forked membership, so a member that one of them lacks becomes incomplete.
-	before := next.Servers
-	for _, after := range append(slices.Clone(next.ForkedMemberships), next.Servers) {
+	before := next.Membership()
+	for _, after := range append(next.ListForkedMemberships(), next.Membership()) {
 		if change := newChange(next.Epoch+1, before, after); !change.isEmpty() {
 			next.Epoch, next.History, before = change.Epoch, append(next.History, change), after
 		}
@@ -62,12 +59,38 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	return next
 }
 
+// ListForkedMemberships combines ForkedMemberships with ForkedTransitions.
+func (m *Map) ListForkedMemberships() (memberships []Membership) {
+	for index, servers := range m.ForkedMemberships {
+		memberships = append(memberships, Membership{servers, m.ForkedTransitions[index]})
+	}
+	return memberships
+}
+
+// addForkedMembership adds membership to an unsigned map that does not have it yet.
+func (m *Map) addForkedMembership(membership Membership) {
+	if membership.Equal(m.Membership()) || slices.ContainsFunc(m.ListForkedMemberships(), membership.Equal) {
+		return
+	}
+	if !membership.Transition.IsZero() {
+		if m.ForkedTransitions == nil {
+			m.ForkedTransitions = map[int]Transition{}
+		}
+		m.ForkedTransitions[len(m.ForkedMemberships)] = membership.Transition
+	}
+	m.ForkedMemberships = append(m.ForkedMemberships, membership.Servers)
+}
+
+// ClearForkedMemberships ends the suspension of an unsigned map.
+func (m *Map) ClearForkedMemberships() { m.ForkedMemberships, m.ForkedTransitions = nil, nil }
+
 // IsSuspended reports whether a server may become active under m only once its ForkedMemberships are fenced.
 func (m *Map) IsSuspended() bool { return len(m.ForkedMemberships) > 0 }
 
-// WithPreviousServers returns a copy of m, with the same ID, whose previous groups are those of a valid membership.
-func (m *Map) WithPreviousServers(servers []Server) *Map {
+// WithPreviousMembership returns a copy of m, with the same ID, whose previous groups are those of a valid membership.
+func (m *Map) WithPreviousMembership(membership Membership) *Map {
 	view := *m
-	view.PreviousServers, view.previousPlacement = servers, getPlacement(servers, m.GroupSize, m.PartitionCount)
+	view.PreviousServers, view.PreviousTransition = membership.Servers, membership.Transition
+	view.previousPlacement = getPlacement(membership, m.thresholds, m.PartitionCount)
 	return &view
 }

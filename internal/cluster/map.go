@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -43,6 +44,13 @@ type Server struct {
 	ID      string `json:"id" toml:"id"`
 	Site    string `json:"site" toml:"site,omitempty"`
 	Address string `json:"address" toml:"address"` // host:port
+	Domains `toml:"-"`
+}
+
+// WithoutDomains returns the fields that identify a connection to the server.
+func (s Server) WithoutDomains() Server {
+	s.Domains = Domains{}
+	return s
 }
 
 // Map is one epoch of a cluster's membership. A Map that SignMap or ParseMap returned is
@@ -67,11 +75,16 @@ type Map struct {
 	// CreatedAt has no effect. Stored maps have it, and decoding refuses an unknown field.
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	Servers   []Server  `json:"servers"`
+	// Transition is set while a change of several epochs moves the groups. Servers then has the departing servers too.
+	Transition Transition `json:"transition,omitzero"`
 	// PreviousServers is, during a change, the last membership whose groups were all active.
-	PreviousServers []Server `json:"previous_servers,omitempty"`
+	PreviousServers    []Server   `json:"previous_servers,omitempty"`
+	PreviousTransition Transition `json:"previous_transition,omitzero"`
 	// ForkedMemberships, if set, suspends the cluster: no server becomes active under this map.
 	// They may still be in service under the maps of a fork, and the next epoch requires that they are fenced.
 	ForkedMemberships [][]Server `json:"forked_memberships,omitempty"`
+	// ForkedTransitions holds their transitions, by index in ForkedMemberships.
+	ForkedTransitions map[int]Transition `json:"forked_transitions,omitempty"`
 	// ParentHash is the hash in the ID of the map from which this one was derived. Format 1 has none.
 	ParentHash uint64 `json:"parent_hash,omitempty,string"`
 	// History holds the changes of the latest epochs, the oldest first. An epoch between two entries changed no server.
@@ -88,6 +101,7 @@ type Map struct {
 	Recovery Recovery `json:"-"`
 
 	signed            []byte
+	getWireForm       func() []byte
 	publicKey         ed25519.PublicKey
 	id                wire.MapID
 	thresholds        quorum.Thresholds
@@ -133,8 +147,12 @@ var (
 	parsedMapSeed = maphash.MakeSeed()
 )
 
-// ParseMap verifies and decodes a signed map. The result does not alias signed.
-func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
+// ParseMap verifies and decodes the result of Signed or WireForm. The result does not alias document.
+func ParseMap(document []byte, key ed25519.PublicKey) (*Map, error) {
+	signed, err := decompressMap(document)
+	if err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
 	slot := &parsedMaps[maphash.Bytes(parsedMapSeed, signed)%uint64(len(parsedMaps))]
 	if cached := slot.Load(); cached != nil && cached.publicKey.Equal(key) && bytes.Equal(cached.signed, signed) {
 		return cached, nil
@@ -144,7 +162,7 @@ func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
 		format = version1MapFormat
 	}
 	extension := mapExtension{mapExtensionFormat, &m.Recovery}
-	err := format.Parse(signed, key, m, &extension)
+	err = format.Parse(signed, key, m, &extension)
 	if err == nil && extension.Format != mapExtensionFormat {
 		err = fmt.Errorf("extension has format %d, expected %d", extension.Format, mapExtensionFormat)
 	}
@@ -170,25 +188,15 @@ func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error)
 	if m.PartitionCount < 1 || m.PartitionCount > MaxPartitionCount {
 		return fmt.Errorf("partition count is %d, expected 1 to %d", m.PartitionCount, MaxPartitionCount)
 	}
-	if err := ValidateServers(m.Servers, m.GroupSize); err != nil {
-		return err
-	}
-	for _, servers := range m.ForkedMemberships {
-		if err := ValidateServers(servers, m.GroupSize); err != nil {
-			return fmt.Errorf("forked membership: %w", err)
-		}
-	}
-	if err := m.Recovery.validate(); err != nil {
+	if err := cmp.Or(m.validateMemberships(), m.Recovery.validate()); err != nil {
 		return err
 	}
 	m.previousPlacement = nil
 	if len(m.PreviousServers) > 0 {
-		if err := ValidateServers(m.PreviousServers, m.GroupSize); err != nil {
-			return fmt.Errorf("previous servers: %w", err)
-		}
-		m.previousPlacement = getPlacement(m.PreviousServers, m.GroupSize, m.PartitionCount)
+		m.previousPlacement = getPlacement(m.PreviousMembership(), m.thresholds, m.PartitionCount)
 	}
-	m.placement = getPlacement(m.Servers, m.GroupSize, m.PartitionCount)
+	m.placement = getPlacement(m.Membership(), m.thresholds, m.PartitionCount)
+	m.getWireForm = newWireFormCache(signed, m.UsesBallots())
 	digest := sha256.Sum256(signed)
 	m.signed, m.publicKey = signed, publicKey
 	m.id = wire.MapID{Epoch: m.Epoch, Hash: binary.BigEndian.Uint64(digest[:])}
@@ -197,6 +205,14 @@ func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error)
 
 // Signed returns the signed document. The caller must not modify it.
 func (m *Map) Signed() []byte { return m.signed }
+
+// Membership returns Servers and Transition.
+func (m *Map) Membership() Membership { return Membership{m.Servers, m.Transition} }
+
+// PreviousMembership returns PreviousServers and PreviousTransition.
+func (m *Map) PreviousMembership() Membership {
+	return Membership{m.PreviousServers, m.PreviousTransition}
+}
 
 // ID returns the name that requests use for this map.
 func (m *Map) ID() wire.MapID { return m.id }

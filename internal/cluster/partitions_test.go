@@ -16,7 +16,7 @@ func listServersAtSites(serverCount, siteCount int) (servers []Server) {
 func TestPartitionsOfAServerAgreeWithTheGroups(t *testing.T) {
 	for _, siteCount := range []int{10, 12, 31, 50} {
 		servers := listServersAtSites(50, siteCount)
-		complete := newPlacement(servers, 10, 1000)
+		complete := placeServers(servers, 10, 1000)
 		for index, server := range servers {
 			var expected []uint32
 			for partition := range uint32(complete.partitionCount) {
@@ -24,7 +24,7 @@ func TestPartitionsOfAServerAgreeWithTheGroups(t *testing.T) {
 					expected = append(expected, partition)
 				}
 			}
-			for _, p := range []*placement{newPlacement(servers, 10, 1000), complete} {
+			for _, p := range []*placement{placeServers(servers, 10, 1000), complete} {
 				if actual := p.getPartitionsOf(server.ID); !slices.Equal(actual, expected) {
 					t.Fatalf("%d sites: %s has partitions %v, expected %v", siteCount, server.ID, actual, expected)
 				}
@@ -38,7 +38,7 @@ func BenchmarkPartitionsOfAServerInANewMap(b *testing.B) {
 		b.Run(fmt.Sprint("sites=", siteCount), func(b *testing.B) {
 			servers := listServersAtSites(240, siteCount)
 			for b.Loop() {
-				newPlacement(servers, 10, DefaultPartitionCount).getPartitionsOf(servers[0].ID)
+				placeServers(servers, 10, DefaultPartitionCount).getPartitionsOf(servers[0].ID)
 			}
 		})
 	}

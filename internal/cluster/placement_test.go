@@ -10,11 +10,22 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
 )
+
+// placeServers masks as many faults as groupSize permits.
+func placeServers(servers []Server, groupSize, partitionCount int) *placement {
+	thresholds, err := quorum.NewThresholds((groupSize-1)/4, groupSize)
+	if err != nil {
+		panic(err)
+	}
+	return newPlacement(Membership{Servers: servers}, thresholds, partitionCount)
+}
 
 // getLoadRatios returns each server's partition count divided by the mean.
 func getLoadRatios(servers []Server, groupSize int) []float64 {
-	p := newPlacement(servers, groupSize, DefaultPartitionCount)
+	p := placeServers(servers, groupSize, DefaultPartitionCount)
 	ratios := make([]float64, len(servers))
 	for partition := range uint32(DefaultPartitionCount) {
 		for _, index := range p.getGroup(partition) {
@@ -59,7 +70,7 @@ func TestSmallSitesAreNotOverloaded(t *testing.T) {
 func TestPlacementIsStable(t *testing.T) {
 	digest := sha256.New()
 	for _, partitionCount := range []int{1, 3, 1000, DefaultPartitionCount} {
-		p := newPlacement(newServers("server", 240, 60), 9, partitionCount)
+		p := placeServers(newServers("server", 240, 60), 9, partitionCount)
 		for partition := range uint32(partitionCount) {
 			if err := binary.Write(digest, binary.BigEndian, p.getGroup(partition)); err != nil {
 				t.Fatal(err)
@@ -78,7 +89,7 @@ func computeGroupNaively(servers []Server, groupSize, partitionCount int, partit
 		rankBits++
 	}
 	serverByScore := map[uint64]Server{}
-	for index, candidate := range newPlacement(servers, groupSize, partitionCount).candidates {
+	for index, candidate := range placeServers(servers, groupSize, partitionCount).rule.(*rendezvousRule).candidates {
 		serverByScore[candidate.getScore(uint64(partition), rankBits)] = servers[index]
 	}
 	var ids, sites []string
@@ -99,7 +110,7 @@ func TestGroupMatchesNaiveImplementationInAnyServerOrder(t *testing.T) {
 		partition := uint32(rapid.IntRange(0, partitionCount-1).Draw(t, "partition"))
 		shuffled := rapid.Permutation(servers).Draw(t, "order")
 		var actual []string
-		for _, index := range newPlacement(shuffled, groupSize, partitionCount).getGroup(partition) {
+		for _, index := range placeServers(shuffled, groupSize, partitionCount).getGroup(partition) {
 			actual = append(actual, shuffled[index].ID)
 		}
 		if expected := computeGroupNaively(servers, groupSize, partitionCount, partition); !slices.Equal(actual, expected) {
@@ -155,7 +166,7 @@ func TestGetChangeAgreesWithPartitionLists(t *testing.T) {
 
 func TestConcurrentGetGroupReturnsCompleteGroups(t *testing.T) {
 	servers := newServers("server", 60, 20)
-	reference, shared := newPlacement(servers, 9, 512), newPlacement(servers, 9, 512)
+	reference, shared := placeServers(servers, 9, 512), placeServers(servers, 9, 512)
 	var readers sync.WaitGroup
 	for range 8 {
 		readers.Go(func() {
@@ -175,9 +186,9 @@ func TestConcurrentGetGroupReturnsCompleteGroups(t *testing.T) {
 func BenchmarkComputeGroup(b *testing.B) {
 	for _, serverCount := range []int{240, 1000} {
 		b.Run(fmt.Sprint(serverCount), func(b *testing.B) {
-			p, group := newPlacement(newServers("server", serverCount, serverCount/4), 9, DefaultPartitionCount), make([]uint16, 9)
+			p, group := placeServers(newServers("server", serverCount, serverCount/4), 9, DefaultPartitionCount), make([]uint16, 9)
 			for partition := uint32(0); b.Loop(); partition++ {
-				p.computeGroup(partition%DefaultPartitionCount, group)
+				p.rule.computeGroup(partition%DefaultPartitionCount, group)
 			}
 		})
 	}

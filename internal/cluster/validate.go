@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -14,10 +15,17 @@ import (
 // hostCharacters are those of a DNS name, an IP address and an IPv6 zone.
 const hostCharacters = "abcdefghijklmnopqrstuvwxyz0123456789.-_:%"
 
-// Validate checks the ID, site and address.
+// Validate checks the ID, site, domains and address.
 func (s Server) Validate() error {
 	if err := (pki.Identity{ID: s.ID, Site: s.Site, Role: pki.RoleServer}).Validate(); err != nil {
 		return err
+	}
+	for kind := range DomainKindCount {
+		if name := s.GetDomain(kind); name != "" {
+			if err := pki.ValidateName(kind.String(), name); err != nil {
+				return err
+			}
+		}
 	}
 	return ValidateAddress(s.Address)
 }
@@ -35,28 +43,81 @@ func ValidateAddress(address string) error {
 // ValidateServers checks that servers can form groups of groupSize members at distinct sites.
 // It rejects two spellings of one site, which would give that site two votes.
 func ValidateServers(servers []Server, groupSize int) error {
+	idByAddress := map[string]string{}
+	for _, server := range servers {
+		address := strings.ToLower(server.Address)
+		if otherID, ok := idByAddress[address]; ok && !strings.EqualFold(otherID, server.ID) {
+			return fmt.Errorf("servers %q and %q have the same address %q", otherID, server.ID, server.Address)
+		}
+		idByAddress[address] = server.ID
+	}
+	return validateNames(servers, groupSize)
+}
+
+// validateNames is ValidateServers without the requirement of distinct addresses.
+func validateNames(servers []Server, groupSize int) error {
 	if len(servers) > MaxServerCount {
 		return fmt.Errorf("server count is %d, expected at most %d", len(servers), MaxServerCount)
 	}
-	ids, idByAddress, siteByKey := map[string]bool{}, map[string]string{}, map[string]string{}
+	ids, serverBySiteKey := map[string]bool{}, map[string]Server{}
 	for _, server := range servers {
 		if err := server.Validate(); err != nil {
 			return fmt.Errorf("server %q: %w", server.ID, err)
 		}
-		id, address, siteKey := strings.ToLower(server.ID), strings.ToLower(server.Address), pki.GetSiteKey(server.Site)
+		id, siteKey := strings.ToLower(server.ID), pki.GetSiteKey(server.Site)
 		if ids[id] {
 			return fmt.Errorf("server ID %q appears more than once", server.ID)
 		}
-		if otherID, ok := idByAddress[address]; ok {
-			return fmt.Errorf("servers %q and %q have the same address %q", otherID, server.ID, server.Address)
+		if other, ok := serverBySiteKey[siteKey]; ok {
+			if err := checkSameSite(other, server); err != nil {
+				return err
+			}
 		}
-		if otherSite, ok := siteByKey[siteKey]; ok && otherSite != server.Site {
-			return fmt.Errorf("sites %q and %q differ only in letter case, spaces or punctuation; use one spelling", otherSite, server.Site)
-		}
-		ids[id], idByAddress[address], siteByKey[siteKey] = true, server.ID, server.Site
+		ids[id] = true
+		serverBySiteKey[siteKey] = server
 	}
-	if len(siteByKey) < groupSize {
-		return fmt.Errorf("site count is %d, expected at least %d: each member of a group is at a different site", len(siteByKey), groupSize)
+	if len(serverBySiteKey) < groupSize {
+		return fmt.Errorf("site count is %d, expected at least %d: each member of a group is at a different site", len(serverBySiteKey), groupSize)
+	}
+	return nil
+}
+
+// checkSameSite returns an error if two servers of one site describe it differently.
+func checkSameSite(a, b Server) error {
+	if a.Site != b.Site {
+		return fmt.Errorf("sites %q and %q differ only in letter case, spaces or punctuation; use one spelling", a.Site, b.Site)
+	}
+	for kind := range DomainKindCount {
+		if a.GetDomain(kind) != b.GetDomain(kind) {
+			return fmt.Errorf("server %q has %s %q, expected %q like server %q: all servers of site %q have the same %[2]s",
+				b.ID, kind, b.GetDomain(kind), a.GetDomain(kind), a.ID, a.Site)
+		}
+	}
+	return nil
+}
+
+// ErrUpgradeUnfinished means that a map would have a field for which release 0.4.0 refuses it.
+var ErrUpgradeUnfinished = errors.New(`such a map needs release 0.5.0 on every host; first run "maskstore cluster finish-upgrade"`)
+
+func (m *Map) validateMemberships() error {
+	validate := func(membership Membership) error {
+		if !m.UsesBallots() && (HasDomains(membership.Servers) || !membership.Transition.IsZero()) {
+			return ErrUpgradeUnfinished
+		}
+		return membership.validate(m.GroupSize)
+	}
+	if err := validate(m.Membership()); err != nil {
+		return err
+	}
+	for _, forked := range m.ListForkedMemberships() {
+		if err := validate(forked); err != nil {
+			return fmt.Errorf("forked membership: %w", err)
+		}
+	}
+	if len(m.PreviousServers) > 0 {
+		if err := validate(m.PreviousMembership()); err != nil {
+			return fmt.Errorf("previous servers: %w", err)
+		}
 	}
 	return nil
 }
@@ -112,7 +173,7 @@ func (m *Map) GetChange(partition uint32) (joining, leaving []string) {
 }
 
 // CheckChange returns an error if any group differs from its previous group in more than one member.
-// A change that is confined to one site always passes. It computes every group.
+// It computes every group.
 func (m *Map) CheckChange() error {
 	for partition := range uint32(m.PartitionCount) {
 		if joining, leaving := m.GetChange(partition); len(joining) > 1 {

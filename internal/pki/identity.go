@@ -141,10 +141,13 @@ func ValidateID(id string) error {
 }
 
 // ValidateSite checks that site is a printable name without surrounding spaces.
-func ValidateSite(site string) error {
+func ValidateSite(site string) error { return ValidateName("site", site) }
+
+// ValidateName is ValidateSite for a name that errors call field.
+func ValidateName(field, name string) error {
 	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) || character == utf8.RuneError }
-	if site == "" || len(site) > maxNameBytes || site != strings.TrimSpace(site) || strings.ContainsFunc(site, isUnprintable) {
-		return fmt.Errorf("site is %q, expected 1 to %d bytes of printable UTF-8 without surrounding spaces", site, maxNameBytes)
+	if name == "" || len(name) > maxNameBytes || name != strings.TrimSpace(name) || strings.ContainsFunc(name, isUnprintable) {
+		return fmt.Errorf("%s is %q, expected 1 to %d bytes of printable UTF-8 without surrounding spaces", field, name, maxNameBytes)
 	}
 	return nil
 }

@@ -1,12 +1,14 @@
-// Package inventory reads a list of servers from a CSV file, as a spreadsheet saves it.
+// Package inventory reads and writes a list of servers in a CSV file, as a spreadsheet saves it.
 package inventory
 
 import (
 	"cmp"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -21,13 +23,15 @@ const (
 	columnID            = "id"
 	columnSite          = "site"
 	columnAddress       = "address"
+	columnRegion        = "region"
+	columnOwner         = "owner"
 	columnListen        = "listen"
 	columnMonitorListen = "monitor_listen"
 )
 
 var tableFormat = csvtable.Format{
 	RequiredColumns: []string{columnID, columnSite, columnAddress},
-	OptionalColumns: []string{columnListen, columnMonitorListen},
+	OptionalColumns: []string{columnRegion, columnOwner, columnListen, columnMonitorListen},
 	MaxBytes:        maxFileBytes,
 }
 
@@ -38,7 +42,7 @@ type Entry struct {
 	MonitorListen string // optional
 }
 
-// GetServers returns the ID, site and address of each entry.
+// GetServers returns the part of each entry that a map contains.
 func GetServers(entries []Entry) []cluster.Server {
 	var servers []cluster.Server
 	for _, entry := range entries {
@@ -104,7 +108,20 @@ func Parse(input io.Reader) ([]Entry, error) {
 	if len(entries) == 0 {
 		return nil, errors.New("found no server below the header")
 	}
-	return entries, CheckSiteSpellings(GetServers(entries))
+	return entries, checkSpellings(GetServers(entries))
+}
+
+// Write prints servers as an inventory. It has the columns region and owner only if some server has one.
+func Write(output io.Writer, servers []cluster.Server) error {
+	header := tableFormat.RequiredColumns
+	if cluster.HasDomains(servers) {
+		header = slices.Concat(header, []string{columnRegion, columnOwner})
+	}
+	rows := [][]string{header}
+	for _, server := range servers {
+		rows = append(rows, []string{server.ID, server.Site, server.Address, server.Region, server.Owner}[:len(header)])
+	}
+	return csv.NewWriter(output).WriteAll(rows)
 }
 
 func parseRow(table *csvtable.Table, row []string) (Entry, error) {
@@ -113,8 +130,11 @@ func parseRow(table *csvtable.Table, row []string) (Entry, error) {
 		Server: cluster.Server{ID: getField(columnID), Site: getField(columnSite), Address: getField(columnAddress)},
 		Listen: getField(columnListen), MonitorListen: getField(columnMonitorListen),
 	}
-	if !utf8.ValidString(entry.Site) {
-		return Entry{}, fmt.Errorf("site %q is not UTF-8; save the file as \"CSV UTF-8\"", entry.Site)
+	entry.Domains = cluster.Domains{Region: getField(columnRegion), Owner: getField(columnOwner)}
+	for _, column := range []string{columnSite, columnRegion, columnOwner} {
+		if name := getField(column); !utf8.ValidString(name) {
+			return Entry{}, fmt.Errorf("%s %q is not UTF-8; save the file as \"CSV UTF-8\"", column, name)
+		}
 	}
 	return entry, entry.Validate()
 }

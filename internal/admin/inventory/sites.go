@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode"
@@ -28,13 +29,25 @@ func GetStrictSiteKey(site string) string {
 
 // CheckSiteSpellings returns an error for two spellings of one site, which would give that site two votes.
 func CheckSiteSpellings(servers []cluster.Server) error {
-	siteByKey := map[string]string{}
+	return checkNameSpellings(servers, "sites", func(server cluster.Server) string { return server.Site })
+}
+
+// checkSpellings is CheckSiteSpellings for regions and owners too. Two spellings would double a domain's limit.
+func checkSpellings(servers []cluster.Server) error {
+	return cmp.Or(CheckSiteSpellings(servers),
+		checkNameSpellings(servers, "regions", func(server cluster.Server) string { return server.Region }),
+		checkNameSpellings(servers, "owners", func(server cluster.Server) string { return server.Owner }))
+}
+
+func checkNameSpellings(servers []cluster.Server, pluralNoun string, getName func(cluster.Server) string) error {
+	nameByKey := map[string]string{}
 	for _, server := range servers {
-		key := GetStrictSiteKey(server.Site)
-		if other, ok := siteByKey[key]; ok && other != server.Site {
-			return fmt.Errorf("sites %q and %q differ only in letter case, spaces or punctuation; use one spelling", other, server.Site)
+		name := getName(server)
+		key := GetStrictSiteKey(name)
+		if other, ok := nameByKey[key]; ok && other != name {
+			return fmt.Errorf("%s %q and %q differ only in letter case, spaces or punctuation; use one spelling", pluralNoun, other, name)
 		}
-		siteByKey[key] = server.Site
+		nameByKey[key] = name
 	}
 	return nil
 }

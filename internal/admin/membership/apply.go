@@ -96,7 +96,7 @@ func Apply(env remote.Environment, options Options) error {
 		if err := c.retryContact(c.requireFormerHosts); err != nil {
 			return err
 		}
-		if err := c.publish(updateAddresses(c.current.Servers, c.Target), updateAddresses(c.current.PreviousServers, c.Target)); err != nil {
+		if err := c.publish(updateAddresses(c.current.Membership(), c.Target), updateAddresses(c.current.PreviousMembership(), c.Target)); err != nil {
 			return err
 		}
 	}
@@ -110,11 +110,11 @@ func Apply(env remote.Environment, options Options) error {
 		if err := c.finishStep(); err != nil {
 			return err
 		}
-		unwritable := c.findUnwritableDepartures()
+		failed := c.findFailedDepartures()
 		if err := c.checkConflict(); err != nil { // A suspension may have ended during those requests.
 			return err
 		}
-		draft, err := planStep(c.current, c.Target, env.Store().Revocations(), unwritable...)
+		draft, err := planStep(c.current, c.Target, env.Store().Revocations(), failed)
 		if err != nil {
 			return err
 		}
@@ -127,31 +127,35 @@ func Apply(env remote.Environment, options Options) error {
 	}
 }
 
-// findUnwritableDepartures returns the departing servers that report a full or failed disk, if several depart.
-func (c *change) findUnwritableDepartures() (unwritable []cluster.Server) {
+// findFailedDepartures asks the departing servers for their state, if several depart.
+func (c *change) findFailedDepartures() (failed failedDepartures) {
 	departing := subtractServers(c.current.Servers, c.Target)
 	if len(departing) < 2 {
-		return nil
+		return failed
 	}
 	for index, status := range c.replicator.FetchStatuses(departing) {
-		if status != nil && !canStore(status) {
-			unwritable = append(unwritable, departing[index])
+		if status == nil {
+			failed.silent = append(failed.silent, departing[index])
+		} else if !canStore(status) {
+			failed.unwritable = append(failed.unwritable, departing[index])
 		}
 	}
-	return unwritable
+	return failed
 }
 
 func (c *change) startStep(draft *cluster.Map) error {
-	if err := c.checkRecoverySuspension(draft.Servers, draft.PreviousServers); err != nil {
+	if err := c.checkRecoverySuspension(draft.Membership(), draft.PreviousMembership()); err != nil {
 		return err
 	}
-	if err := c.contactServers(subtractServers(draft.Servers, c.current.Servers), "a new server must be running, with a valid certificate, before it joins"); err != nil {
+	staying := draft.Membership().ListTargetServers()
+	added := subtractServers(staying, c.current.Membership().ListTargetServers())
+	if err := c.contactServers(added, "a new server must be running, with a valid certificate, before it joins"); err != nil {
 		return err
 	}
 	var failed []cluster.Server
 	// Copying ahead keeps the leaving member in service meanwhile, which is no gain if it is quarantined.
 	isRevoked := func(server cluster.Server) bool { return isSiteRevoked(c.env.Store().Revocations(), server.Site) }
-	if !slices.ContainsFunc(subtractServers(c.current.Servers, draft.Servers), isRevoked) {
+	if !slices.ContainsFunc(listDepartingMembers(c.current, staying), isRevoked) {
 		joins := findJoins(draft)
 		progress := Progress{Epoch: draft.Epoch, Phase: PhaseCopy, TotalCount: countPartitions(joins)}
 		c.ReportProgress(progress)
@@ -169,7 +173,7 @@ func (c *change) startStep(draft *cluster.Map) error {
 	if err := c.retryContact(func() error { return c.requireFloors(draft) }); err != nil {
 		return err
 	}
-	return c.publish(draft.Servers, draft.PreviousServers)
+	return c.publish(draft.Membership(), draft.PreviousMembership())
 }
 
 // finishStep returns once the current epoch's new members are active or faulty, and no group can answer under an older map.
@@ -217,32 +221,32 @@ func (c *change) publishClosingEpoch() error {
 		if err := c.retryCheck(func() error { return c.requireCompleteGroups(listAllPartitions(c.current)) }); err != nil {
 			return err
 		}
-		if err := c.publish(c.current.Servers, nil); err != nil {
+		if err := c.publish(c.current.Membership(), cluster.Membership{}); err != nil {
 			return err
 		}
 	}
 	return c.confirmCurrentMap()
 }
 
-// publish makes the next epoch, with the given servers.
-func (c *change) publish(servers, previous []cluster.Server) error {
+// publish makes the next epoch, with the given memberships.
+func (c *change) publish(next, previous cluster.Membership) error {
 	if err := c.confirmCurrentMap(); err != nil {
 		return err
 	}
 	if err := c.checkConflict(); err != nil {
 		return err
 	}
-	if err := c.checkRecoverySuspension(servers, previous); err != nil {
+	if err := c.checkRecoverySuspension(next, previous); err != nil {
 		return err
 	}
-	if err := c.signAndSend(c.current.NewSuccessor(servers, previous)); !errors.Is(err, cluster.ErrConflict) {
+	if err := c.signAndSend(c.current.NewSuccessorWith(next, previous)); !errors.Is(err, cluster.ErrConflict) {
 		return err
 	}
 	// Another process signed this epoch first. If it only activated a value key, the change continues.
 	if err := c.checkConflict(); err != nil {
 		return err
 	}
-	return c.publish(servers, previous)
+	return c.publish(next, previous)
 }
 
 // signAndSend signs the next map, makes it durable, and only then sends it.
@@ -267,7 +271,8 @@ func (c *change) checkConflict() error {
 		return err
 	}
 	latest := c.env.Store().Map()
-	if latest.HasChangedServersSince(c.current.Epoch) || !slices.Equal(latest.Servers, c.current.Servers) || !slices.Equal(latest.PreviousServers, c.current.PreviousServers) {
+	isUnchanged := latest.Membership().Equal(c.current.Membership()) && latest.PreviousMembership().Equal(c.current.PreviousMembership())
+	if latest.HasChangedServersSince(c.current.Epoch) || !isUnchanged {
 		return fmt.Errorf("%w: the cluster has epoch %d, expected %d: another administrator is changing the membership",
 			cluster.ErrConflict, latest.Epoch, c.current.Epoch)
 	}
@@ -281,7 +286,7 @@ func (c *change) checkConflict() error {
 func (c *change) confirmCurrentMap() error {
 	return c.retryContact(func() error {
 		clusterMap := c.env.Store().Map()
-		servers := updateAddresses(clusterMap.Servers, c.Target)
+		servers := updateAddresses(clusterMap.Membership(), c.Target).Servers
 		replies := c.replicator.ExchangeMaps(servers)
 		latest := c.env.Store().Map()
 		if latest.IsSuspended() || len(findForks(c.env, latest, servers, replies)) > 0 {

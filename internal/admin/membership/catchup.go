@@ -56,7 +56,8 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 		if (isStalled || isSlow) && c.requireCompleteGroups(listPartitions(joins)) == nil {
 			c.addFaultyMembers(supplied, listJoiningServers(joins))
 		}
-		joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return slices.Contains(c.faulty, join.Server) })
+		faultyByID := indexByID(c.faulty)
+		joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return faultyByID[join.Server.ID].ID != "" })
 		for _, join := range joins {
 			waitingFor = append(waitingFor, join.Server.ID)
 		}
@@ -80,7 +81,7 @@ func (c *change) catchUpServers(servers []cluster.Server) (supplied, completed [
 // deferUndecidedRecords drops the joins that lack only undecided records, unless this is the last step.
 // Their write-backs may need the members that later steps add, as when the present ones have full disks.
 func (c *change) deferUndecidedRecords(joins []repair.Join) (remaining []repair.Join) {
-	if len(findChangedSites(c.current, c.Target, nil)) == 0 {
+	if hasTarget(c.current, c.Target) {
 		return joins
 	}
 	// Any x members include a correct holder of every completed write. The closing epoch still needs q.

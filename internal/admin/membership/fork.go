@@ -110,6 +110,6 @@ func (c *change) endSuspension() error {
 		return fmt.Errorf("%w: %w; start its servers, and run the command again", register.ErrUnavailable, err)
 	}
 	spec := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)
-	spec.ForkedMemberships = nil
+	spec.ClearForkedMemberships()
 	return c.signAndSend(spec)
 }

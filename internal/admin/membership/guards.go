@@ -19,7 +19,7 @@ var ErrCannotStore = errors.New("a new server must be able to store records befo
 // requireFormerHosts returns an error unless the map that changes addresses can reach a write quorum of each group's
 // present hosts. A server that has moved without its data is another host, and the former one may still answer reads.
 func (c *change) requireFormerHosts() error {
-	servers := updateAddresses(c.current.Servers, c.Target)
+	servers := updateAddresses(c.current.Membership(), c.Target).Servers
 	statuses := c.replicator.FetchStatuses(servers)
 	var replaced []cluster.Server
 	for index, server := range c.current.Servers {
@@ -81,10 +81,10 @@ func (c *change) requireCompleteGroups(partitions []uint32) error {
 
 // checkRecoverySuspension lets an epoch change only addresses while a recovery suspends partitions.
 // Their members may be active without data, and a departing one may have the last copies on a returned disk.
-func (c *change) checkRecoverySuspension(servers, previous []cluster.Server) error {
+func (c *change) checkRecoverySuspension(next, previous cluster.Membership) error {
 	recovery := &c.current.Recovery
-	isSameMember := func(a, b cluster.Server) bool { return a.ID == b.ID && a.Site == b.Site }
-	keepsMembers := slices.EqualFunc(servers, c.current.Servers, isSameMember) && slices.EqualFunc(previous, c.current.PreviousServers, isSameMember)
+	hasSameMembers := func(a, b cluster.Membership) bool { return updateAddresses(a, b.Servers).Equal(b) }
+	keepsMembers := hasSameMembers(next, c.current.Membership()) && hasSameMembers(previous, c.current.PreviousMembership())
 	if keepsMembers || !recovery.IsAwaitingRestore() || recovery.CountSuspendedPartitions() == 0 {
 		return nil
 	}

@@ -3,12 +3,11 @@
 package membership
 
 import (
-	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 
+	"pickett.example/maskstore/internal/admin/domainloss"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
@@ -22,13 +21,17 @@ type Plan struct {
 	// IsResumed means that the current epoch belongs to an unfinished change, which is completed first.
 	IsResumed      bool             `json:"resumed"`
 	AddressChanges []cluster.Server `json:"address_changes"`
-	Steps          []Step           `json:"steps"`
+	// DomainChanges has one server of each site whose region or owner changes.
+	DomainChanges []cluster.Server `json:"domain_changes,omitempty"`
+	Steps         []Step           `json:"steps"`
 	// ClientsNeedMap means that so many servers move or leave that a client may reach no correct member of some group.
 	ClientsNeedMap bool `json:"clients_need_map"`
 	// ReplicaCount is the number of partition replicas in the cluster.
 	ReplicaCount int `json:"replica_count"`
 	// LacksSpareSource means that during a step, a group with b failed members cannot recover from a restart of the others.
 	LacksSpareSource bool `json:"lacks_spare_source"`
+	// Domains describes the cluster after the change, with all servers healthy.
+	Domains *domainloss.Report `json:"domains,omitempty"`
 }
 
 // Step is one epoch that changes groups.
@@ -51,18 +54,20 @@ func MakePlan(store *cluster.Store, target []cluster.Server) (Plan, error) {
 	}
 	plan := Plan{
 		Epoch: current.Epoch, IsResumed: len(current.PreviousServers) > 0, Steps: []Step{},
-		AddressChanges: findAddressChanges(current, target), ReplicaCount: current.PartitionCount * current.GroupSize,
+		AddressChanges: findAddressChanges(current, target), DomainChanges: findDomainChanges(current, target),
+		ReplicaCount: current.PartitionCount * current.GroupSize,
 	}
 	isUnmoved, targetByID := make([]bool, len(current.Servers)), indexByID(target)
 	for index, server := range current.Servers {
-		isUnmoved[index] = server == targetByID[server.ID]
+		isUnmoved[index] = server.Address == targetByID[server.ID].Address
 	}
 	for partition := range uint32(current.PartitionCount) {
 		plan.ClientsNeedMap = plan.ClientsNeedMap || current.CountMembers(partition, isUnmoved) <= current.Faults
 	}
 	for {
-		next, err := planStep(current, target, store.Revocations())
+		next, err := planStep(current, target, store.Revocations(), failedDepartures{})
 		if next == nil {
+			plan.Domains = domainloss.ComputeReport(current, nil)
 			return plan, err
 		}
 		step := Step{Added: subtractServers(next.Servers, current.Servers), Removed: subtractServers(current.Servers, next.Servers)}
@@ -82,7 +87,10 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 	if err := cluster.ValidateServers(target, current.GroupSize); err != nil {
 		return err
 	}
-	if current.GroupSize == 1 && len(findChangedSites(current, target, nil)) > 0 {
+	if cluster.HasDomains(target) && !current.UsesBallots() {
+		return fmt.Errorf("the inventory has a region or an owner: %w", cluster.ErrUpgradeUnfinished)
+	}
+	if current.GroupSize == 1 && !hasTarget(current, target) {
 		return errors.New("group size is 1, expected at least 2: a new member would have no source to catch up from")
 	}
 	siteByID, siteByKey := map[string]string{}, map[string]string{}
@@ -100,85 +108,17 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 	return nil
 }
 
-// planStep returns a draft of the next map that changes groups, or nil if current has the servers of target.
-// It applies as many sites' changes as leave at most one new member in every group. One site's change always does.
-func planStep(current *cluster.Map, target []cluster.Server, revocations *revocation.List, unwritable ...cluster.Server) (*cluster.Map, error) {
-	previous := updateAddresses(current.Servers, target)
-	sites := findChangedSites(current, target, revocations, unwritable...)
-	if len(sites) == 0 {
-		return nil, nil
-	}
-	var next *cluster.Map
-	var lastErr error
-	servers := previous
-	// A removal that leaves too few sites becomes valid after an addition, so a second round retries it.
-	for range 2 {
-		sites = slices.DeleteFunc(sites, func(site string) bool {
-			isAtSite := func(server cluster.Server) bool { return server.Site == site }
-			candidate := slices.DeleteFunc(slices.Clone(servers), isAtSite)
-			for _, server := range target {
-				if isAtSite(server) {
-					// A removed server of another site leaves as soon as its address is reused.
-					candidate = append(slices.DeleteFunc(candidate, func(other cluster.Server) bool { return other.Address == server.Address }), server)
-				}
-			}
-			draft, err := cluster.SignMap(current.NewSuccessor(candidate, previous), draftKey)
-			if err == nil {
-				err = draft.CheckChange()
-			}
-			if err != nil {
-				lastErr = err
-				return false
-			}
-			next, servers = draft, candidate
-			return true
-		})
-	}
-	if next == nil {
-		return nil, fmt.Errorf("no site's change is valid by itself: %w", lastErr)
-	}
-	return next, nil
-}
-
-// draftKey signs the maps that only serve to compute placements. No host accepts its signature.
-var draftKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-
-// findChangedSites orders the sites whose servers differ. Servers that may hold no usable data leave first:
-// those of a revoked site, and those that join groups in the current epoch. The unwritable ones follow,
-// because they block the write-backs that new members need. Additions come before other removals.
-func findChangedSites(current *cluster.Map, target []cluster.Server, revocations *revocation.List, unwritable ...cluster.Server) []string {
-	const urgent, unwritableRemoval, addition, removal = 0, 1, 2, 3
-	var sites []string
-	priorities := map[string]int{}
-	addSite := func(site string, priority int) {
-		if known, ok := priorities[site]; ok {
-			priority = min(priority, known)
-		} else {
-			sites = append(sites, site)
-		}
-		priorities[site] = priority
-	}
-	for _, server := range subtractServers(target, current.Servers) {
-		addSite(server.Site, addition)
-	}
-	for _, server := range subtractServers(current.Servers, target) {
-		switch {
-		case isSiteRevoked(revocations, server.Site) || len(repair.GetJoinedPartitions(current, server.ID)) > 0:
-			addSite(server.Site, urgent)
-		case slices.Contains(unwritable, server):
-			addSite(server.Site, unwritableRemoval)
-		default:
-			addSite(server.Site, removal)
-		}
-	}
-	slices.SortStableFunc(sites, func(a, b string) int { return cmp.Compare(priorities[a], priorities[b]) })
-	return sites
-}
-
 // findJoins returns the servers that join groups in clusterMap's epoch.
 func findJoins(clusterMap *cluster.Map) (joins []repair.Join) {
+	partitionsByID := map[string][]uint32{}
+	for partition := range uint32(clusterMap.PartitionCount) {
+		joiningIDs, _ := clusterMap.GetChange(partition)
+		for _, id := range joiningIDs {
+			partitionsByID[id] = append(partitionsByID[id], partition)
+		}
+	}
 	for _, server := range clusterMap.Servers {
-		if partitions := repair.GetJoinedPartitions(clusterMap, server.ID); len(partitions) > 0 {
+		if partitions := partitionsByID[server.ID]; len(partitions) > 0 {
 			joins = append(joins, repair.Join{Server: server, Partitions: partitions})
 		}
 	}
@@ -188,7 +128,7 @@ func findJoins(clusterMap *cluster.Map) (joins []repair.Join) {
 // findAddressChanges returns the servers of target that current has at another address.
 func findAddressChanges(current *cluster.Map, target []cluster.Server) []cluster.Server {
 	changes := []cluster.Server{}
-	for index, server := range updateAddresses(current.Servers, target) {
+	for index, server := range updateAddresses(current.Membership(), target).Servers {
 		if server != current.Servers[index] {
 			changes = append(changes, server)
 		}
@@ -196,15 +136,31 @@ func findAddressChanges(current *cluster.Map, target []cluster.Server) []cluster
 	return changes
 }
 
-// updateAddresses returns servers with the addresses that target gives them.
-func updateAddresses(servers, target []cluster.Server) []cluster.Server {
-	updated, targetByID := slices.Clone(servers), indexByID(target)
-	for index, server := range servers {
-		if replacement, ok := targetByID[server.ID]; ok {
-			updated[index] = replacement
+// findDomainChanges returns the first server of target at each site to which current gives other domains.
+func findDomainChanges(current *cluster.Map, target []cluster.Server) (changes []cluster.Server) {
+	domainsBySite := map[string]cluster.Domains{}
+	for _, server := range current.Servers {
+		domainsBySite[server.Site] = server.Domains
+	}
+	for _, server := range target {
+		if domains, ok := domainsBySite[server.Site]; ok && domains != server.Domains {
+			changes = append(changes, server)
+			delete(domainsBySite, server.Site)
 		}
 	}
-	return updated
+	return changes
+}
+
+// updateAddresses returns membership with the addresses that target gives its servers.
+func updateAddresses(membership cluster.Membership, target []cluster.Server) cluster.Membership {
+	membership.Servers = slices.Clone(membership.Servers)
+	targetByID := indexByID(target)
+	for index, server := range membership.Servers {
+		if replacement, ok := targetByID[server.ID]; ok {
+			membership.Servers[index].Address = replacement.Address
+		}
+	}
+	return membership
 }
 
 // subtractServers returns the elements of servers whose ID is not in removed.

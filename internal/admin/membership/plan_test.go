@@ -48,7 +48,7 @@ func TestStepsReachAnyTargetOneMemberAtATime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		current, target := newStore(t, drawServers(t, "current")).Map(), drawServers(t, "target")
 		for range 11 {
-			next, err := planStep(current, target, nil)
+			next, err := planStep(current, target, nil, failedDepartures{})
 			if err != nil {
 				t.Fatal(err)
 			}

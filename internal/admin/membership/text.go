@@ -42,12 +42,17 @@ func (p Plan) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "Epoch %d: change addresses\n", epoch)
 		writeServers("update", p.AddressChanges)
 	}
-	for _, step := range p.Steps {
+	for index, step := range p.Steps {
 		epoch++
 		fmt.Fprintf(&text, "Epoch %d: copy %d of %d partition replicas (%.1f%%); receiving servers: %d\n",
 			epoch, step.MovedReplicaCount, p.ReplicaCount, 100*float64(step.MovedReplicaCount)/float64(p.ReplicaCount), step.ReceiverCount)
 		writeServers("add", step.Added)
 		writeServers("remove", step.Removed)
+		if index == 0 {
+			for _, server := range p.DomainChanges {
+				fmt.Fprintf(&text, "  assign %s to region %q and owner %q\n", server.Site, server.Region, server.Owner)
+			}
+		}
 	}
 	if p.IsResumed || len(p.Steps) > 0 {
 		fmt.Fprintf(&text, "Epoch %d: former members delete their copies\n", epoch+1)
@@ -58,8 +63,10 @@ func (p Plan) WriteText(output io.Writer) error {
 	if p.LacksSpareSource {
 		text.WriteString("Warning: these groups have no spare member. Restart no server during the change: a group that also has a failed member may not recover.\n")
 	}
-	_, err := io.WriteString(output, text.String())
-	return err
+	if _, err := io.WriteString(output, text.String()); err != nil {
+		return err
+	}
+	return p.Domains.WriteText(output)
 }
 
 // ProgressPrinter prints a line for each phase, and a progress bar if Output is a terminal.

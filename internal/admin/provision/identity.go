@@ -62,8 +62,12 @@ func (i *Issuer) checkIdentity(identity pki.Identity, isNewHost bool) error {
 // CheckInventory returns an error if a server that is not in the map yet has another spelling of a site, or a
 // certificate for another site, which a quarantine of its real site would not revoke.
 func (i *Issuer) CheckInventory(servers []cluster.Server) error {
+	isMember := map[string]bool{}
+	for _, server := range i.store.Map().Membership().ListTargetServers() {
+		isMember[server.ID] = true
+	}
 	for _, server := range servers {
-		if _, isMember := i.store.Map().FindServer(server.ID); isMember {
+		if isMember[server.ID] {
 			continue
 		}
 		if !slices.Contains(i.store.Map().GetSites(), server.Site) {

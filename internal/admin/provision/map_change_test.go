@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/inventory"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
@@ -26,11 +27,9 @@ func startWithSpareSites(t *testing.T) liveCluster {
 }
 
 func (c liveCluster) writeInventory(servers []cluster.Server) string {
-	text := []byte("id,site,address\n")
-	for _, server := range servers {
-		text = fmt.Appendf(text, "%s,%s,%s\n", server.ID, server.Site, server.Address)
-	}
-	c.check(os.WriteFile(c.getPath("inventory.csv"), text, 0o600))
+	var text bytes.Buffer
+	c.check(inventory.Write(&text, servers))
+	c.check(os.WriteFile(c.getPath("inventory.csv"), text.Bytes(), 0o600))
 	return c.getPath("inventory.csv")
 }
 

@@ -71,7 +71,9 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 	if err != nil {
 		return nil, err
 	}
-	sites = slices.Concat(sites, i.store.Map().GetSites())
+	for _, server := range i.store.Map().Membership().ListTargetServers() {
+		sites = append(sites, server.Site)
+	}
 	slices.Sort(sites)
 	var targetSites []string
 	for _, server := range target {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/domainloss"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
@@ -97,6 +98,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 	}
 	report.SuspendedPartitionCount = clusterMap.Recovery.CountSuspendedPartitions()
 	report.Tolerance = computeTolerance(clusterMap, report.findHealthyServers(), func([]uint16) bool { return true })
+	report.Domains = domainloss.ComputeReport(clusterMap, report.findHealthyServers())
 	return report
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/domainloss"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
@@ -45,7 +46,9 @@ type Report struct {
 	ExpiringCertificates []Certificate `json:"expiring_certificates"`
 
 	Tolerance
-	StopCheck *StopCheck `json:"stop_check,omitempty"`
+	// Domains says what the loss of each region or owner would cost, on top of the present failures.
+	Domains   *domainloss.Report `json:"domains,omitempty"`
+	StopCheck *StopCheck         `json:"stop_check,omitempty"`
 
 	clusterMap *cluster.Map
 }

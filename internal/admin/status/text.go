@@ -45,6 +45,9 @@ func (r *Report) WriteText(output io.Writer) error {
 			fmt.Fprintln(table, `If servers stay recovering although all of them and a repair agent run, see "maskstore recover --dry-run".`)
 		}
 	}
+	if err := r.Domains.WriteText(table); err != nil {
+		return err
+	}
 	r.writeFindings(table)
 	for _, certificate := range r.ExpiringCertificates {
 		fmt.Fprintf(table, "Certificate of %s expires on %s.\n", certificate.ID, certificate.Expiry.Format(time.DateOnly))

@@ -33,7 +33,7 @@ func NewMapRequest(store *cluster.Store, lastReply *wire.Reply) (request *wire.R
 	clusterMap := store.Map()
 	control := &wire.ControlRequest{RevocationVersion: math.MaxUint64}
 	if lastReply != nil && lastReply.Map.Epoch < clusterMap.Epoch {
-		control.SignedMap = clusterMap.Signed()
+		control.SignedMap = clusterMap.WireForm()
 	}
 	return &wire.Request{Kind: wire.KindExchange, Map: clusterMap.ID(), Control: control}, control.SignedMap != nil
 }
@@ -42,7 +42,7 @@ func NewMapRequest(store *cluster.Store, lastReply *wire.Reply) (request *wire.R
 func NewReply(request *wire.Request, clusterMap *cluster.Map, list *revocation.List) *wire.ControlReply {
 	reply := &wire.ControlReply{RevocationVersion: list.GetVersion()}
 	if clusterMap.Epoch > request.Map.Epoch {
-		reply.SignedMap = clusterMap.Signed()
+		reply.SignedMap = clusterMap.WireForm()
 	}
 	if reply.RevocationVersion > request.Control.RevocationVersion {
 		reply.SignedRevocations = list.Signed()

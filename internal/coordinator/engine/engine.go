@@ -124,6 +124,7 @@ func (e *Engine) appendMembers(members []*server, v *view, record wire.RecordID)
 }
 
 func (e *Engine) getServer(description cluster.Server) *server {
+	description = description.WithoutDomains() // A new region or owner must not cause a handshake.
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if s := e.serversByKey[description]; s != nil {

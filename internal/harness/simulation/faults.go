@@ -36,7 +36,7 @@ var timedFaults = []timedFault{
 
 // injectFaults runs the fault phase.
 func (r *run) injectFaults() {
-	if r.drawBool(0.25) {
+	if r.hasLargeChanges || r.drawBool(0.25) {
 		r.scheduleMembershipChanges()
 	}
 	if r.drawBool(0.04) {

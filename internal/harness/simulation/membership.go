@@ -42,7 +42,7 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 				err = register.ErrUnavailable
 			}
 			if (errors.Is(err, membership.ErrNoAnswer) || errors.Is(err, membership.ErrCannotStore)) && slices.ContainsFunc(target, s.isLyingOutsider) {
-				target = s.adminStore.Map().Servers // A server that refuses the map cannot be added.
+				target = s.adminStore.Map().Membership().ListTargetServers() // A server that refuses the map cannot be added.
 			}
 		}
 		if errors.Is(err, membership.ErrFaultyMembers) {
@@ -69,8 +69,9 @@ func (r *run) checkFaultyMembers() {
 }
 
 func (s *simulation) isLyingOutsider(server cluster.Server) bool {
-	_, isInMap := s.adminStore.Map().FindServer(server.ID)
-	return !isInMap && s.serversByID[server.ID].isLying
+	isServer := func(other cluster.Server) bool { return other.ID == server.ID }
+	isMember := slices.ContainsFunc(s.adminStore.Map().Membership().ListTargetServers(), isServer)
+	return !isMember && s.serversByID[server.ID].isLying
 }
 
 // scheduleMembershipChanges starts up to three changes, at any times or a catch-up apart.
@@ -120,14 +121,21 @@ func (r *run) withholdMaps() {
 	})
 }
 
-// drawTarget returns the first membership again, or one that adds, removes or replaces one or two servers.
+// drawTarget returns the first membership again, or one that adds, removes or replaces a few servers.
 func (r *run) drawTarget() []cluster.Server {
-	target := slices.Clone(r.adminStore.Map().Servers)
+	var target []cluster.Server
+	for _, server := range r.adminStore.Map().Membership().ListTargetServers() {
+		target = append(target, server.WithoutDomains())
+	}
 	if r.change != nil && r.drawBool(0.5) {
 		return r.initialMap.Servers
 	}
 	removesServers := r.drawBool(0.6) // otherwise new servers only displace members, who may return later
-	for range drawElement(r.random, 1, 1, 2) {
+	changeCount := drawElement(r.random, 1, 1, 2)
+	if r.hasLargeChanges {
+		changeCount = standbyCount
+	}
+	for range changeCount {
 		absent := slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return slices.Contains(target, s.Server) })
 		if len(absent) > 0 && r.drawBool(0.9) {
 			target = append(target, drawElement(r.random, absent...).Server)
@@ -137,5 +145,20 @@ func (r *run) drawTarget() []cluster.Server {
 			target = reduced
 		}
 	}
+	if r.hasLargeChanges && r.adminStore.Map().UsesBallots() {
+		r.drawDomains(target)
+	}
 	return target
+}
+
+// drawDomains gives each site of servers a region and an owner, or none.
+func (r *run) drawDomains(servers []cluster.Server) {
+	drawName := func() string { return drawElement(r.random, "", "a", "b", "c", "d", "e") }
+	domainsBySite := map[string]cluster.Domains{}
+	for _, server := range servers {
+		domainsBySite[server.Site] = cluster.Domains{Region: drawName(), Owner: drawName()}
+	}
+	for index, server := range servers {
+		servers[index].Domains = domainsBySite[server.Site]
+	}
 }

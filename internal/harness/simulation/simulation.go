@@ -34,6 +34,8 @@ type Options struct {
 	ChecksOnlyResults bool
 	// HasPatches adds patches to the workload of every seed, and not only of every fourth.
 	HasPatches bool
+	// HasLargeChanges gives every seed membership changes of up to six servers and, with ballots, of regions and owners.
+	HasLargeChanges bool
 	// Trace, if set, receives one line for each message, fault and operation.
 	Trace io.Writer
 }
@@ -96,6 +98,7 @@ type simulation struct {
 	seed              uint64
 	mutation          Mutation
 	checksOnlyResults bool
+	hasLargeChanges   bool
 	hasPatches        bool
 	queues            queueSettings
 	trace             io.Writer
@@ -170,6 +173,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 		seed:      seed, mutation: options.Mutation, checksOnlyResults: options.ChecksOnlyResults, trace: options.Trace,
 		serversByID: map[string]*server{}, counts: Counts{}, fingerprint: xxh3.New(),
 	}
+	s.hasLargeChanges = options.HasLargeChanges
 	s.hasPatches = options.HasPatches || seed%patchSeedInterval == patchSeedInterval-1
 	s.transport, s.hostsByCertificate = options.Transport, map[string]*host{}
 	s.ballots = options.Ballots.resolveForSeed(seed)

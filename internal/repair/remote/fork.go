@@ -12,14 +12,14 @@ const forkFenceAttemptCount = 2
 
 // FenceForkedMemberships returns nil once none of clusterMap.ForkedMemberships can answer under its own map.
 func (c *Caller) FenceForkedMemberships(clusterMap *cluster.Map) error {
-	for _, servers := range clusterMap.ForkedMemberships {
-		servers = slices.Clone(servers)
-		for index, server := range servers {
+	for _, membership := range clusterMap.ListForkedMemberships() {
+		membership.Servers = slices.Clone(membership.Servers)
+		for index, server := range membership.Servers {
 			if currentIndex, isCurrent := clusterMap.FindServer(server.ID); isCurrent {
-				servers[index] = clusterMap.Servers[currentIndex] // It may have moved.
+				membership.Servers[index].Address = clusterMap.Servers[currentIndex].Address // It may have moved.
 			}
 		}
-		forked, unfenced := clusterMap.WithPreviousServers(servers), make([]uint32, clusterMap.PartitionCount)
+		forked, unfenced := clusterMap.WithPreviousMembership(membership), make([]uint32, clusterMap.PartitionCount)
 		for partition := range unfenced {
 			unfenced[partition] = uint32(partition)
 		}
