@@ -122,7 +122,7 @@ func TestChangeReplacesFullDisksFirst(t *testing.T) {
 	_, target := s.replaceFirstServers()
 	isKept := false
 	err := s.runApply(membership.Options{Target: target, ReportProgress: func(progress membership.Progress) {
-		isKept = isKept || progress.Phase == membership.PhasePublish && slices.Contains(s.adminStore.Map().Servers, full.Server)
+		isKept = isKept || progress.Phase == membership.PhasePublish && len(s.adminStore.Map().GetPartitionsOf(full.ID)) > 0
 	}})
 	s.require(err == nil && !isKept, "Apply returned %v; a healthy member left before the full one: %t", err, isKept)
 }
