@@ -3,8 +3,30 @@
 ## Steps
 
 An epoch may replace one member of a group. With rendezvous hashing over sites, any change within one site does that.
-The planner takes one site's change and adds those of other sites for as long as no group changes twice. With 16,384 partitions two sites almost always share a group,
+Until an upgrade from 0.4.0 is finished, the planner takes one site's change and adds those of other sites for as long as no group changes twice. With 16,384 partitions two sites almost always share a group,
 so this merges little, but it covers one case that matters: with exactly n sites, a removal is valid only together with an addition.
+
+## Transitions
+
+With one site in each epoch, growth from 240 to 1,000 servers at 60 sites took 60 epochs and copied 132% of all replicas, where 76% suffice: the first sites to grow attracted copies that later sites took away again.
+The plan alone took 38 CPU seconds. Regions made that planner unusable, because a new label can replace several members of a group.
+
+| Option | Verdict |
+|---|---|
+| Move ranges of partitions to their final groups at once | Replaces several members of a group in one epoch, which needs joint quorums in every client. |
+| Store every group in the map during a change | 205 kB for each epoch, and again for each epoch in the history. |
+| **Store both placements and a step count** | Each host derives the intermediate group. Ten epochs, exactly the necessary copies, and a plan of 0.8 s, or 1.7 s with five regions (`BenchmarkPlanGrowth`). |
+
+A change can be redirected, for example by a quarantine, so the start of a transition can itself be a transition. The map therefore has a list of stages, each with a bitmap of its servers.
+The history stores the transition of each earlier epoch, so a server that skipped epochs still computes which groups it stayed in.
+
+Revoked, failed and just-joined servers must leave first. A first draft only ordered them before the others. But a quarantine skips the copy ahead, so its epoch would have left a tenth of a running growth to the catch-up.
+Such a stage now replaces only the urgent servers.
+
+With one kind of domain, the exchange property of matroids gives every step a replacement within the limit. With both, two members may have to exchange their regions, which no single replacement can do.
+Growing from 40 to 200 servers in 5 regions with 12 owners, at most 7 of 1,024 groups had a third member in one region, and none exceeded the owner's limit. Avoiding that would need copies to servers outside the final group.
+
+`maskstore-harness simulate --ballots from-start --large-changes` gives every seed such changes, with random regions and owners. The first 4,000 seeds had no violation.
 
 ## No state but the map
 

@@ -57,3 +57,19 @@ A server now skips a partition once another server of its site has a higher scor
 | 60 | 54 | 17 |
 
 The first guess was that refused operations wait too long for their retry. Restarting them after each map exchange changed 439 ms to 441, and was removed.
+
+## Regions and owners
+
+With 15 of 60 sites cut off, release 0.4.0 could write only 52% of the records. One owner with 20 of 240 sites had more than b members in 4% of the groups.
+
+| Option | Verdict |
+|---|---|
+| A tree of domains, as in CRUSH | An owner has sites in several regions, so the domains are no tree. |
+| Take the best sites that fit both limits | Exact for one kind. With both it can stop short of a group that exists: one owner's two sites in a region block the only site that could fill another. |
+| **The same, and then augmenting paths** | Sites are the edges of a bipartite graph between owners and regions, and a group is a subgraph with bounded degrees. A test compares the limits with an exhaustive search in 300 random inventories. |
+
+Domains that limit nothing give exactly the groups of a map without domains, so labelling a cluster moves only the copies that break a limit.
+The labels are fields of each server. A separate table by site would have needed its own copy for the previous membership, for each forked one and in the history.
+A client strips them from the key of its connection, because a new label would otherwise have cost every workstation a handshake with every server.
+
+A limit can overload a small region. Weakening the limit to protect balance would silently give up the guarantee, so the plan prints the fullest server instead.
