@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -59,6 +60,17 @@ func (c *call) watchTransfer(isWrite bool) (stop func()) {
 			_ = controller.SetWriteDeadline(time.Now())
 		}
 	})
+}
+
+// readUpload returns the body of a write. If that is large, upload has its memory afterwards.
+func (c *call) readUpload(maxBytes int, upload *limits.Reservation) ([]byte, *problem) {
+	body, refusal := c.readBody(maxBytes, problemValueTooLarge, func(byteCount int) *problem {
+		refusal := c.reserveMemory(upload, limits.Amount{Class: limits.Upload, Bytes: byteCount})
+		// Thousands of abandoned uploads in the queue would allocate their values faster than the garbage collector frees them.
+		return cmp.Or(refusal, convertError(c.checkConnection()))
+	})
+	upload.Shrink(len(body))
+	return body, refusal
 }
 
 // readBody returns the request's whole body, or tooLarge if that exceeds maxBytes. It calls reserve only

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"runtime"
 	"strings"
 	"testing"
@@ -88,7 +89,7 @@ func TestWaitingBatchesHoldNoParsedKeys(t *testing.T) {
 		initialBytes := measureLiveBytes()
 		for range batchCount {
 			go func() {
-				c := &call{request: &http.Request{ContentLength: int64(len(body)), Body: io.NopCloser(strings.NewReader(body))}}
+				c := &call{request: &http.Request{URL: &url.URL{Path: batchReadPath}, ContentLength: int64(len(body)), Body: io.NopCloser(strings.NewReader(body))}}
 				memory := f.handler.memory.NewRequest().NewReservation()
 				defer memory.Release()
 				if keys, refusal := readBatchKeys(c, memory); len(keys) != maxBatchKeyCount {

@@ -72,6 +72,9 @@ func (s *memoryStore) Get(ctx context.Context, key string, limit *records.Memory
 
 // Write stores a patch itself as the value, and refuses every patch with a test. It ignores the request ID.
 func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
+	if update, isUpdate := request.Change.(records.Update); isUpdate {
+		return s.applyUpdate(ctx, request, update)
+	}
 	patch, isPatch := request.Change.(records.Patch)
 	for isPatch || request.Condition.Holds != nil {
 		current, err := s.Get(ctx, request.Key, request.MemoryLimit)
@@ -100,6 +103,25 @@ func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (
 		}
 	}
 	return s.applyWrite(ctx, request, nil)
+}
+
+func (s *memoryStore) applyUpdate(ctx context.Context, request records.WriteRequest, update records.Update) (records.Record, error) {
+	for {
+		if err := s.begin(ctx, request.Key); err != nil {
+			return records.Record{}, err
+		}
+		s.mutex.Lock()
+		current := s.records[request.Key]
+		s.mutex.Unlock()
+		next, err := update.Func(records.Record{Version: current.Version, Plaintext: envelope.Plaintext{Value: current.Value}})
+		if err != nil {
+			return records.Record{}, err
+		}
+		request.Change = records.Put{Value: next.Value}
+		if record, err := s.applyWrite(ctx, request, &current.Version); !errors.Is(err, errVersionReplaced) {
+			return record, err
+		}
+	}
 }
 
 // Put is a write by another client.

@@ -39,7 +39,11 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	header.Set("X-Content-Type-Options", "nosniff")
 	if refusal := h.route(response, request); refusal != nil {
 		h.metrics.refusals.WithLabelValues(refusal.Code).Inc()
-		writeProblem(response, refusal)
+		if isFHIRPath(request.URL.Path) {
+			writeOutcome(response, refusal)
+		} else {
+			writeProblem(response, refusal)
+		}
 	}
 }
 

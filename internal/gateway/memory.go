@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -62,6 +61,24 @@ func estimatePatch(currentBytes, patchBytes, pathTokenCount int) limits.Amount {
 	return amount
 }
 
+// estimateParsing is for the parsed form of a FHIR list or resource, and for the response that is made of it.
+func estimateParsing(textBytes int) limits.Amount {
+	if textBytes <= maxSmallReadBytes {
+		return limits.Amount{Class: limits.SmallOperation, Bytes: parsedSizeRatio * textBytes}
+	}
+	return limits.Amount{Class: limits.LargeWrite, Bytes: parsedSizeRatio * textBytes}
+}
+
+// holdResponse reduces reservation to the memory for a response's body, in the class of a read's value if that has room.
+func (c *call) holdResponse(reservation *limits.Reservation, bodyBytes int) {
+	if bodyBytes <= maxSmallReadBytes || reservation.Amount().Class == limits.SmallOperation {
+		reservation.Release() // A slow caller must not hold the memory of small operations.
+		c.chargeBytes(bodyBytes)
+	} else if !reservation.TryReserve(estimateRead(bodyBytes)) {
+		reservation.Shrink(bodyBytes)
+	}
+}
+
 // reserveMemory replaces what reservation holds by amount, and waits for that if necessary.
 func (c *call) reserveMemory(reservation *limits.Reservation, amount limits.Amount) *problem {
 	if reservation.TryReserve(amount) {
@@ -80,7 +97,7 @@ func (c *call) reserveMemory(reservation *limits.Reservation, amount limits.Amou
 
 	startedAt := time.Now()
 	err := reservation.Reserve(ctx, amount)
-	if c.request.Method != http.MethodPost { // Each read of a batch has a limit of its own.
+	if c.request.URL.Path != batchReadPath { // Each read of a batch has a limit of its own.
 		c.queueDuration += time.Since(startedAt)
 	}
 	if err != nil {

@@ -176,6 +176,98 @@ paths:
                     items: {$ref: "#/components/schemas/BatchResult"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Problem"}
+  /fhir/metadata:
+    get:
+      operationId: getCapabilities
+      tags: [FHIR]
+      summary: Return the CapabilityStatement of the FHIR R4 API
+      responses:
+        "200":
+          description: The supported types, interactions and search parameters.
+          content: &resource
+            application/fhir+json:
+              schema: {$ref: "#/components/schemas/Resource"}
+        default: {$ref: "#/components/responses/OperationOutcome"}
+  /fhir/{type}:
+    parameters:
+      - $ref: "#/components/parameters/ResourceType"
+    get:
+      operationId: searchResources
+      tags: [FHIR]
+      summary: Search one patient's resources
+      description: An outage, an unknown patient or an incomplete list is an error, never an empty Bundle.
+      parameters:
+        - name: patient
+          in: query
+          description: ID or Patient/ID. It is required unless subject or _id names the patient.
+          schema: {type: string}
+        - $ref: "#/components/parameters/SearchParameters"
+        - $ref: "#/components/parameters/AllowIncompleteList"
+      responses: &searchResponses
+        "200":
+          description: A Bundle of the type searchset.
+          content: *resource
+        default: {$ref: "#/components/responses/OperationOutcome"}
+    post:
+      operationId: createResource
+      tags: [FHIR]
+      summary: Add an AllergyIntolerance, a Condition or a MedicationRequest
+      description: Without either header, a repeated request adds a second resource.
+      parameters:
+        - name: If-None-Exist
+          in: header
+          description: A search, such as identifier=SYSTEM|VALUE. If one of the patient's resources matches, nothing is added.
+          schema: {type: string, minLength: 1}
+        - name: Idempotency-Key
+          in: header
+          description: All requests with the same text and body create one resource.
+          schema: {type: string}
+      requestBody: &resourceBody
+        required: true
+        description: The resource, up to 256 KiB.
+        content: *resource
+      responses:
+        "200": {$ref: "#/components/responses/Resource"}
+        "201": {$ref: "#/components/responses/Resource"}
+        default: {$ref: "#/components/responses/OperationOutcome"}
+  /fhir/{type}/{id}:
+    parameters:
+      - $ref: "#/components/parameters/ResourceType"
+      - $ref: "#/components/parameters/ResourceID"
+    get:
+      operationId: readResource
+      tags: [FHIR]
+      summary: Read a resource
+      parameters:
+        - $ref: "#/components/parameters/AllowIncompleteList"
+      responses:
+        "200": {$ref: "#/components/responses/Resource"}
+        default: {$ref: "#/components/responses/OperationOutcome"}
+    put:
+      operationId: updateResource
+      tags: [FHIR]
+      summary: Replace an AllergyIntolerance, a Condition or a MedicationRequest
+      description: The status is 412 if the resource has another version, unless it already has the content of the body.
+      parameters:
+        - name: If-Match
+          in: header
+          description: The ETag of the version that is replaced. It is required unless the body has meta.versionId.
+          schema: {type: string, minLength: 1}
+      requestBody: *resourceBody
+      responses:
+        "200": {$ref: "#/components/responses/Resource"}
+        default: {$ref: "#/components/responses/OperationOutcome"}
+  /fhir/Patient/{id}/{type}:
+    get:
+      operationId: searchCompartment
+      tags: [FHIR]
+      summary: Search one patient's resources, with the patient in the path
+      parameters:
+        - $ref: "#/components/parameters/ResourceID"
+        - $ref: "#/components/parameters/ResourceType"
+        - $ref: "#/components/parameters/SearchParameters"
+        - $ref: "#/components/parameters/AllowIncompleteList"
+      responses: *searchResponses
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPIDocument
@@ -193,6 +285,31 @@ components:
       scheme: bearer
       description: A token from `maskstore token add`. Its scope names the keys that it may read or write.
   parameters:
+    ResourceType:
+      name: type
+      in: path
+      required: true
+      schema: {type: string}
+      example: MedicationRequest
+    ResourceID:
+      name: id
+      in: path
+      required: true
+      description: A patient's ID, or an ID that the FHIR API has returned.
+      schema: {type: string}
+    SearchParameters:
+      name: parameters
+      in: query
+      description: _count, _include and the search parameters that the CapabilityStatement lists. Any other is an error.
+      style: form
+      explode: true
+      schema: {type: object, additionalProperties: {type: string}}
+      example: {status: active}
+    AllowIncompleteList:
+      name: Maskstore-Allow-Incomplete
+      in: header
+      description: If true, an incomplete list is served. A search result then has no total, and ends with an OperationOutcome.
+      schema: {type: boolean, default: false}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -245,7 +362,53 @@ components:
     Problem:
       description: Any other error.
       content: *problem
+    Resource:
+      description: The resource as it is stored.
+      headers:
+        ETag:
+          description: W/"VERSION", with the resource's meta.versionId.
+          schema: {type: string}
+        Location:
+          description: The resource's URL, after a write.
+          schema: {type: string}
+      content: *resource
+    OperationOutcome:
+      description: An error of the FHIR API. After a status below 500, the request has changed nothing.
+      content:
+        application/fhir+json:
+          schema: {$ref: "#/components/schemas/OperationOutcome"}
   schemas:
+    Resource:
+      type: object
+      description: A resource of FHIR R4.
+      required: [resourceType]
+      properties:
+        resourceType: {type: string}
+      additionalProperties: true
+    OperationOutcome:
+      type: object
+      required: [resourceType, issue]
+      properties:
+        resourceType: {type: string, enum: [OperationOutcome]}
+        issue:
+          type: array
+          items:
+            type: object
+            required: [severity, code, details]
+            properties:
+              severity: {type: string}
+              code: {type: string, description: A code of R4's IssueType.}
+              diagnostics: {type: string, description: For people. Its wording may change.}
+              details:
+                type: object
+                properties:
+                  coding:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        system: {type: string, enum: ["urn:maskstore:error"]}
+                        code: {$ref: "#/components/schemas/Code"}
     Code:
       type: string
       enum:
@@ -273,6 +436,13 @@ components:
         - overloaded
         - audit_log_unavailable
         - outcome_unknown
+        - not_supported
+        - unknown_patient
+        - not_acceptable
+        - invalid_list
+        - multiple_matches
+        - invalid_resource
+        - version_required
     Problem:
       type: object
       required: [status, code, title]

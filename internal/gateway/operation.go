@@ -17,6 +17,7 @@ import (
 // The operations of the audit log and the metrics.
 const (
 	operationGet    = "get"
+	operationExists = "exists" // discloses only whether the record exists
 	operationPut    = "put"
 	operationPatch  = "patch"
 	operationDelete = "delete"
@@ -24,7 +25,7 @@ const (
 	conditionalSuffix = "_if"
 )
 
-func isRead(operation string) bool { return operation == operationGet }
+func isRead(operation string) bool { return operation == operationGet || operation == operationExists }
 
 // operationMemory obtains the memory of one operation on the cluster, for a record whose value has currentBytes.
 type operationMemory interface {
@@ -60,7 +61,7 @@ type storeCall func(ctx context.Context, timeout time.Duration, limit *records.M
 
 // runOperation is the only path from a request to the store. It calls the store once, unless memory runs out when the
 // record's size becomes known. The operation then waits outside the store and outside its timeout, and starts again.
-// That is safe for a write too, because every write has a request ID.
+// That is safe for a write too, because every write has a request ID or recognizes its own result.
 // currentBytes is the expected size of the record's value. The caller releases the reservation of memory.
 func (h *handler) runOperation(c *call, operation, key string, memory operationMemory, currentBytes int, callStore storeCall) error {
 	timeout := h.timeout

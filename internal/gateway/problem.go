@@ -63,7 +63,7 @@ func convertError(err error) *problem {
 	if failure, isProblem := errors.AsType[*problem](err); isProblem {
 		return failure
 	}
-	kind := problemInternal
+	var kind problem
 	switch {
 	case err == nil:
 		return nil
@@ -85,18 +85,24 @@ func convertError(err error) *problem {
 		kind = problemInvalidKey
 	case errors.Is(err, maskstore.ErrValueTooLarge):
 		kind = problemValueTooLarge
+	default:
+		kind = findFHIRProblem(err)
 	}
 	return kind.withDetail("%v", err)
 }
 
 func writeProblem(response http.ResponseWriter, p *problem) {
+	writeProblemHeader(response, p, "application/problem+json")
+	_ = json.NewEncoder(response).Encode(p) // fails only if the caller has disconnected
+}
+
+func writeProblemHeader(response http.ResponseWriter, p *problem, contentType string) {
 	if p.Status == http.StatusUnauthorized {
 		response.Header().Set("WWW-Authenticate", `Bearer realm="maskstore"`)
 	}
-	response.Header().Set("Content-Type", "application/problem+json")
+	response.Header().Set("Content-Type", contentType)
 	if p.Status == http.StatusServiceUnavailable {
 		response.Header().Set("Retry-After", "1")
 	}
 	response.WriteHeader(p.Status)
-	_ = json.NewEncoder(response).Encode(p) // fails only if the caller has disconnected
 }

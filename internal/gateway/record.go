@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 const (
@@ -57,11 +55,10 @@ func (h *handler) servePut(c *call, key string) *problem {
 func (h *handler) serveBodyWrite(c *call, w write) *problem {
 	upload := c.memory.NewReservation()
 	defer upload.Release()
-	value, refusal := c.readBody(maskstore.MaxValueBytes, problemValueTooLarge, func(byteCount int) *problem {
-		refusal := c.reserveMemory(upload, limits.Amount{Class: limits.Upload, Bytes: byteCount})
-		// Thousands of abandoned uploads in the queue would allocate their values faster than the garbage collector frees them.
-		return cmp.Or(refusal, convertError(c.checkConnection()))
-	})
+	value, refusal := c.readUpload(maskstore.MaxValueBytes, upload)
+	if refusal == nil {
+		refusal = c.refuseSingleResource(value)
+	}
 	if refusal != nil {
 		return refusal
 	}
@@ -69,7 +66,6 @@ func (h *handler) serveBodyWrite(c *call, w write) *problem {
 	if len(value) == 0 && w.operation == operationPut && !strings.EqualFold(c.request.Header.Get(allowEmptyHeader), "true") {
 		return problemEmptyValue.withDetail("the body is empty; to store an empty value, send the header %s: true", allowEmptyHeader)
 	}
-	upload.Shrink(len(value))
 	w.value = value
 	version, failure := h.writeRecord(c, w)
 	upload.Release()
@@ -78,7 +74,7 @@ func (h *handler) serveBodyWrite(c *call, w write) *problem {
 }
 
 func (h *handler) serveDelete(c *call, key string) *problem {
-	version, failure := h.writeRecord(c, write{operationDelete, key, nil})
+	version, failure := h.writeRecord(c, write{operation: operationDelete, key: key})
 	respondToWrite(c.response, version, failure)
 	return nil
 }

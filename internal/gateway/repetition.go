@@ -15,9 +15,19 @@ const (
 	replacedETag = `"replaced"`
 )
 
-// parseRequestID returns the ID that all copies of a write share. If a proxy adds one header and its caller
+// parseRequestID returns the ID that all copies of a write share.
+func parseRequestID(header http.Header) (string, *problem) {
+	requestID, refusal := parseOptionalRequestID(header)
+	if requestID == "" && refusal == nil {
+		return "", problemRequestIDRequired.withDetail("a write needs a request ID, so that a repetition by a proxy or a library "+
+			"takes effect only once; send the header %s: UUID, with a new UUID for each edit", idempotencyKeyHeader)
+	}
+	return requestID, refusal
+}
+
+// parseOptionalRequestID returns "" if the request has no ID. If a proxy adds one header and its caller
 // the other, only the caller's stays the same in the caller's repetitions, so two IDs are refused.
-func parseRequestID(header http.Header) (requestID string, refusal *problem) {
+func parseOptionalRequestID(header http.Header) (requestID string, refusal *problem) {
 	for _, value := range slices.Concat(header.Values(idempotencyKeyHeader), header.Values(requestIDHeader)) {
 		if removeQuotes(value) == "" {
 			continue
@@ -28,10 +38,6 @@ func parseRequestID(header http.Header) (requestID string, refusal *problem) {
 				idempotencyKeyHeader, requestIDHeader, requestID, value)
 		}
 		requestID = value
-	}
-	if requestID == "" {
-		return "", problemRequestIDRequired.withDetail("a write needs a request ID, so that a repetition by a proxy or a library "+
-			"takes effect only once; send the header %s: UUID, with a new UUID for each edit", idempotencyKeyHeader)
 	}
 	return requestID, nil
 }

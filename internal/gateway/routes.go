@@ -12,6 +12,7 @@ import (
 const (
 	recordsPrefix = "/v1/records/"
 	batchReadPath = "/v1/batch-read"
+	fhirPrefix    = "/fhir/"
 	openAPIPath   = "/v1/openapi.yaml"
 )
 
@@ -35,6 +36,7 @@ var routes = []route{
 		(*handler).serveRecord,
 	},
 	{batchReadPath, []string{http.MethodPost}, func(h *handler, c *call, _ string) *problem { return h.serveBatchRead(c) }},
+	{fhirPrefix + "{path}", []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut}, (*handler).serveFHIR},
 	{openAPIPath, []string{http.MethodGet, http.MethodHead}, (*handler).serveOpenAPIDocument},
 }
 
@@ -47,7 +49,8 @@ func (r route) matchPath(path string) (parameter string, matches bool) {
 
 // routeCall does not use http.ServeMux, which redirects paths that contain "//", "/./" or "/../". All of these are valid in a key.
 func (h *handler) routeCall(c *call) *problem {
-	if c.request.URL.RawQuery != "" || c.request.URL.ForceQuery {
+	hasQuery := c.request.URL.RawQuery != "" || c.request.URL.ForceQuery
+	if hasQuery && !isFHIRPath(c.request.URL.Path) {
 		return problemInvalidRequest.withDetail("the URL has a query string; write a question mark in a key as %%3F")
 	}
 	for _, r := range routes {

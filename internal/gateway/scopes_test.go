@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -65,6 +66,7 @@ type routeCase struct {
 	listTargets     func(pattern, key string) []string // none if the route cannot name the key
 	formatBody      func(key string) string            // nil for no body
 	contentType     string
+	checksPatient   bool // the route may ask whether the key's chart has a Patient
 }
 
 // listEncodings returns the paths that name key: with plain slashes, with encoded ones, and with every byte encoded.
@@ -96,6 +98,10 @@ var routeCases = []routeCase{
 			return fmt.Sprintf(`{"keys":["%s","%s"]}`, key, strings.ReplaceAll(key, "/", `\u002f`))
 		},
 	},
+	{pattern: fhirPattern, method: http.MethodGet, listTargets: listFHIRReadPaths},
+	{pattern: fhirPattern, method: http.MethodHead, listTargets: listFHIRReadPaths},
+	newFHIRWriteCase(http.MethodPost),
+	newFHIRWriteCase(http.MethodPut),
 }
 
 func TestNoRouteExceedsAScope(t *testing.T) {
@@ -115,7 +121,9 @@ func TestNoRouteExceedsAScope(t *testing.T) {
 }
 
 // secretValue is the value of every record.
-const secretValue = `{"resourceType":"Bundle","type":"collection","entry":[],"id":"secret"}`
+const secretValue = `{"resourceType":"Bundle","type":"collection","entry":[` +
+	`{"resource":{"resourceType":"AllergyIntolerance","id":"1","note":[{"text":"secret"}]}},` +
+	`{"resource":{"resourceType":"MedicationRequest","id":"1","note":[{"text":"secret"}]}}]}`
 
 func checkRouteWithScope(t *testing.T, route routeCase, scope scopeCase) {
 	f := newFixture(t)
@@ -138,7 +146,8 @@ func checkRouteWithScope(t *testing.T, route routeCase, scope scopeCase) {
 				expectedRefusals = append(expectedRefusals, key)
 			}
 			for _, accessedKey := range accessedKeys {
-				if !slices.Contains(allowedKeys, accessedKey) {
+				isPatientCheck := route.checksPatient && slices.Contains(allowedKeys, key) && accessedKey == path.Dir(key)+"/Patient"
+				if !slices.Contains(allowedKeys, accessedKey) && !isPatientCheck {
 					t.Errorf("%s reached the key %q in the store", target, accessedKey)
 				}
 			}

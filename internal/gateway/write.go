@@ -6,14 +6,17 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
 )
 
-// write is a PUT, a PATCH or a DELETE.
+// write is a PUT, a PATCH, a DELETE, or a write of the FHIR API.
 type write struct {
 	operation, key string
-	value          []byte
+	value          []byte // the request's body
+	// update, unless nil, computes the new value in place of a JSON Patch.
+	update func(current records.Record) (envelope.Plaintext, error)
 }
 
 // writeRecord executes w only after an audit entry has recorded the attempt.
@@ -38,10 +41,23 @@ func (h *handler) executeWrite(c *call, w write) (maskstore.Version, *problem) {
 		return maskstore.Version{}, refusal
 	}
 	defer release()
+	if w.update != nil {
+		return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimatePatch(currentBytes, len(w.value), 0) })
+	}
 	if w.operation == operationPatch {
 		return h.executePatch(c, w)
 	}
 	return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimateReplacement(currentBytes, len(w.value)) })
+}
+
+// newUpdate obtains the memory for the current value first, which the store does only for a large one.
+func (w write) newUpdate(limit *records.MemoryLimit) records.Update {
+	return records.Update{Func: func(current records.Record) (envelope.Plaintext, error) {
+		if err := limit.RequireMemory(len(current.Value)); err != nil {
+			return envelope.Plaintext{}, err
+		}
+		return w.update(current)
+	}}
 }
 
 // runWrite passes w to the store.
@@ -66,6 +82,9 @@ func (h *handler) runWrite(c *call, w write, estimate memoryEstimate) (maskstore
 	callStore := func(ctx context.Context, timeout time.Duration, limit *records.MemoryLimit) (err error) {
 		request.Guard = h.newWriteGuard(c, timeout)
 		request.MemoryLimit = limit
+		if w.update != nil {
+			request.Change = w.newUpdate(limit)
+		}
 		record, err = h.store.Write(ctx, request)
 		return err
 	}

@@ -2,11 +2,9 @@
 package rawjson
 
 import (
-	"bytes"
 	"slices"
-	"sync"
+	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -18,41 +16,6 @@ type Member struct {
 
 // Object is a JSON object whose members keep their order and their bytes.
 type Object []Member
-
-var decoderPool = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
-
-// SplitObject returns the members of value, which is valid JSON and which they alias.
-// It returns nil if value is not an object.
-func SplitObject(value jsontext.Value) Object {
-	if value.Kind() != '{' {
-		return nil
-	}
-	decoder := decoderPool.Get().(*jsontext.Decoder)
-	defer decoderPool.Put(decoder)
-	decoder.Reset(bytes.NewBuffer(value), jsontext.AllowDuplicateNames(true))
-	members := make(Object, 0, 16)
-	for _, _ = decoder.ReadToken(); decoder.PeekKind() == '"'; {
-		token, _ := decoder.ReadToken()
-		name := token.String()
-		text, _ := decoder.ReadValue()
-		end := int(decoder.InputOffset())
-		members = append(members, Member{name, value[end-len(text) : end]})
-	}
-	return members
-}
-
-// SplitArray returns the elements of value, which is valid JSON or empty. A value that is not
-// an array counts as one element, and null as none.
-func SplitArray(value jsontext.Value) (elements []jsontext.Value) {
-	switch value.Kind() {
-	case 0, 'n':
-		return nil
-	case '[':
-		_ = json.Unmarshal(value, &elements) // value is valid
-		return elements
-	}
-	return []jsontext.Value{value}
-}
 
 // FindMember returns the index of the member, or -1.
 func (o Object) FindMember(name string) int {
@@ -93,6 +56,22 @@ func (o *Object) SetValue(name string, value jsontext.Value) {
 		*o = append(*o, Member{name, value})
 	}
 }
+
+// CollectValues returns the values at path, which has dots between member names. It takes each element of an array.
+func (o Object) CollectValues(path string) (values []jsontext.Value) {
+	name, remainingPath, isNested := strings.Cut(path, ".")
+	elements := SplitArray(o.GetValue(name))
+	if !isNested {
+		return elements
+	}
+	for _, element := range elements {
+		values = append(values, SplitObject(element).CollectValues(remainingPath)...)
+	}
+	return values
+}
+
+// Append appends the object as JSON.
+func (o Object) Append(text []byte) []byte { return append(o.AppendMembers(append(text, '{')), '}') }
 
 // AppendMembers appends the members without the enclosing braces.
 func (o Object) AppendMembers(text []byte) []byte {

@@ -19,6 +19,9 @@ func FormatFullURL(source string, name Name) string {
 	return sourceURLPrefix + source + "/" + string(name)
 }
 
+// IsSourceURL reports whether url is in the form of FormatFullURL.
+func IsSourceURL(url string) bool { return strings.HasPrefix(url, sourceURLPrefix) }
+
 // A Patient whose id a patient map has replaced has the fullUrl SOURCE/mapped/SOURCE_ID/Patient/ID, because FHIR
 // requires a fullUrl to end in the id. A patient that the map lacks is SOURCE/unmapped/Patient/SOURCE_ID.
 const (
@@ -93,9 +96,20 @@ type Entry struct {
 	description *Description // computed on first use
 }
 
+// NewEntry returns an entry of a client.
+func NewEntry(fullURL string, resource []byte) *Entry {
+	return &Entry{members: rawjson.Object{
+		{Name: "fullUrl", Value: rawjson.QuoteString(fullURL)},
+		{Name: "resource", Value: resource},
+	}}
+}
+
+// GetFullURL returns "" if the entry has none.
+func (e *Entry) GetFullURL() string { return e.members.GetString("fullUrl") }
+
 // GetSourceURL returns FormatFullURL of the arguments of SetSource, or "" if the entry's fullUrl names no source.
 func (e *Entry) GetSourceURL() string {
-	fullURL := e.members.GetString("fullUrl")
+	fullURL := e.GetFullURL()
 	path, ok := strings.CutPrefix(fullURL, sourceURLPrefix)
 	if !ok {
 		return ""
@@ -112,7 +126,7 @@ func (e *Entry) GetSourceURL() string {
 func (e *Entry) HasSource() bool { return e.GetSourceURL() != "" }
 
 // HasForeignURL reports whether the entry has a fullUrl that a client has chosen.
-func (e *Entry) HasForeignURL() bool { return e.members.GetString("fullUrl") != "" && !e.HasSource() }
+func (e *Entry) HasForeignURL() bool { return e.GetFullURL() != "" && !e.HasSource() }
 
 // EncodeOtherMembers returns what a client has put beside fullUrl and resource, as a JSON object, or nil.
 func (e *Entry) EncodeOtherMembers() []byte {

@@ -159,13 +159,8 @@ func collectReferences(members rawjson.Object, path string) (texts []string) {
 }
 
 func collectElements(members rawjson.Object, path string) (elements []rawjson.Object) {
-	name, remainingPath, isNested := strings.Cut(path, ".")
-	for _, element := range rawjson.SplitArray(members.GetValue(name)) {
-		if isNested {
-			elements = append(elements, collectElements(rawjson.SplitObject(element), remainingPath)...)
-		} else {
-			elements = append(elements, rawjson.SplitObject(element))
-		}
+	for _, element := range members.CollectValues(path) {
+		elements = append(elements, rawjson.SplitObject(element))
 	}
 	return elements
 }

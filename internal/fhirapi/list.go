@@ -1,0 +1,182 @@
+// Package fhirapi presents the lists that import writes as the resources of a FHIR R4 server.
+//
+// It does no I/O. A parsed request names the list that it needs. The caller reads that record, passes it to ParseList,
+// and stores the value that a write returns. docs/fhir-api.md describes the API, and journal/fhir-api.md has the reasons.
+package fhirapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/rawjson"
+)
+
+// Record is the stored state of a list.
+type Record struct {
+	Value  []byte
+	Exists bool
+	// IsIncomplete means that import has marked the list, so a resource that it lacks may still exist.
+	IsIncomplete bool
+}
+
+// List is a parsed Record, whose value it aliases.
+type List struct {
+	name         ListName
+	isIncomplete bool
+	bundle       *fhir.Bundle
+	entries      []*entry // those that the API serves
+	// entriesByIdentity has several entries for one identity only if a client of the records has repeated it.
+	entriesByIdentity map[string][]*entry
+	entriesByName     map[fhir.Name][]*entry // see findEntriesByName
+}
+
+type entry struct {
+	stored       *fhir.Entry
+	members      rawjson.Object // of the stored resource
+	resourceType string
+	fullURL      string
+	id           string // as served
+}
+
+// getName returns the type and the stored id. Like import, it names a resource without an id by its content.
+func (e *entry) getName() fhir.Name {
+	if id := e.members.GetString("id"); id != "" {
+		return fhir.Name(e.resourceType + "/" + id)
+	}
+	return e.stored.GetDescription().Name
+}
+
+// ParseList refuses a list with an entry that it cannot interpret, because a search would silently omit that entry.
+func ParseList(name ListName, record Record) (*List, error) {
+	bundle := fhir.NewBundle()
+	if record.Exists {
+		if bundle = fhir.ParseBundle(record.Value); bundle == nil {
+			return nil, newError(ErrInvalidList, "the record %s is not a FHIR Bundle in JSON", name.Key())
+		}
+	}
+	return newList(name, bundle, record.IsIncomplete)
+}
+
+func newList(name ListName, bundle *fhir.Bundle, isIncomplete bool) (*List, error) {
+	l := &List{name: name, isIncomplete: isIncomplete, bundle: bundle, entriesByIdentity: map[string][]*entry{}}
+	for index, stored := range bundle.Entries {
+		e := &entry{stored: stored, members: rawjson.SplitObject(stored.GetResource()), fullURL: stored.GetFullURL()}
+		e.resourceType = e.members.GetString("resourceType")
+		if !fhir.IsValidType(e.resourceType) {
+			return nil, newError(ErrInvalidList, "entry[%d] of the record %s has no resource with a resourceType", index, name.Key())
+		}
+		if e.resourceType == name.Type || e.resourceType == medicationType {
+			identity := e.fullURL
+			if identity == "" {
+				identity = string(e.getName())
+			}
+			l.entries = append(l.entries, e)
+			l.entriesByIdentity[identity] = append(l.entriesByIdentity[identity], e)
+		}
+	}
+	l.assignIDs()
+	return l, nil
+}
+
+func (l *List) assignIDs() {
+	for identity, entries := range l.entriesByIdentity {
+		for index, e := range entries {
+			if len(entries) == 1 {
+				e.id = l.convertToID(e.resourceType, identity)
+			} else { // None gets the id that references have, which could otherwise resolve to the wrong drug.
+				e.id = l.name.formatID(e.resourceType, fmt.Sprintf("%s#%d", identity, index))
+			}
+		}
+	}
+	// Each source of a chart has its own Patient, and import has checked that they are one person.
+	if index := slices.IndexFunc(l.entries, func(e *entry) bool { return e.resourceType == patientType }); index >= 0 {
+		l.entries = l.entries[index : index+1]
+		l.entries[0].id = l.name.PatientID
+	}
+}
+
+// ProvesPatient reports whether the list shows that its patient exists. If not, call HasEntries for its PatientList.
+func (l *List) ProvesPatient() bool { return len(l.entries) > 0 || l.isIncomplete }
+
+// HasEntries reports whether value is a Bundle with an entry. Unlike ParseList, it needs no memory for the entries.
+func HasEntries(value []byte) bool {
+	entries := rawjson.FindValue(value, "entry")
+	return IsBundle(value) && entries.Kind() == '[' && entries[1:].Kind() == '{'
+}
+
+// IsBundle reports whether value declares itself a Bundle. It validates nothing.
+func IsBundle(value []byte) bool {
+	return rawjson.DecodeString(rawjson.FindValue(value, "resourceType")) == "Bundle"
+}
+
+// NewUnknownPatientError returns the error for a list whose patient nothing proves.
+func NewUnknownPatientError(name ListName) error {
+	return newError(ErrUnknownPatient, "the store has no Patient/%s, so it cannot say which %s resources that patient has",
+		name.PatientID, name.Type)
+}
+
+// Resource is a resource as the API serves it.
+type Resource struct {
+	Type, ID, VersionID string
+	JSON                []byte
+}
+
+// ReadResource returns the resource of target, whose list is l.
+func (l *List) ReadResource(target Target) (Resource, error) {
+	e, err := l.findEntry(target)
+	if err != nil {
+		return Resource{}, err
+	}
+	return l.renderResource(e), nil
+}
+
+func (l *List) findEntry(target Target) (*entry, error) {
+	for _, e := range l.entries {
+		if e.id == target.ID && e.resourceType == target.Type {
+			return e, nil
+		}
+	}
+	for identity, entries := range l.entriesByIdentity {
+		if len(entries) > 1 && l.convertToID(target.Type, identity) == target.ID {
+			return nil, newError(ErrInvalidList, "%d entries of the record %s are %.256q; a search returns an id for each",
+				len(entries), l.name.Key(), identity)
+		}
+	}
+	if l.isIncomplete {
+		return nil, newError(ErrIncompleteList, "%s/%s may be one of them", target.Type, target.ID)
+	}
+	return nil, newError(ErrNotFound, "the store has no %s/%s", target.Type, target.ID)
+}
+
+// getVersionID depends only on the entry, so that edits of a list's other entries cause no conflict.
+func (e *entry) getVersionID() string { return fmt.Sprintf("%016x", xxh3.Hash(e.stored.GetResource())) }
+
+func (l *List) renderResource(e *entry) Resource {
+	return Resource{Type: e.resourceType, ID: e.id, VersionID: e.getVersionID(), JSON: l.appendResource(nil, e)}
+}
+
+// appendResource appends the stored resource with its served id, version and references. All other values keep their bytes.
+func (l *List) appendResource(text []byte, e *entry) []byte {
+	meta := rawjson.SplitObject(e.members.GetValue("meta"))
+	meta.SetValue("versionId", rawjson.QuoteString(e.getVersionID()))
+	members := slices.Grow(rawjson.Object{
+		{Name: "resourceType", Value: e.members.GetValue("resourceType")},
+		{Name: "id", Value: rawjson.QuoteString(e.id)},
+		{Name: "meta", Value: meta.Append(nil)},
+	}, len(e.members))
+	convert := func(reference string) string { return cmp.Or(l.convertToServed(e, reference), reference) }
+	for _, member := range e.members {
+		if !isHeaderMember(member.Name) {
+			members = append(members, rawjson.Member{Name: member.Name, Value: replaceReferences(member.Value, convert)})
+		}
+	}
+	return members.Append(text)
+}
+
+func isHeaderMember(name string) bool {
+	return name == "resourceType" || name == "id" || name == "meta"
+}

@@ -1,0 +1,127 @@
+package fhirapi
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/rawjson"
+)
+
+// ownBaseURL is the base of the stored URLs whose last two segments are as served: the fullUrl of a created resource, and
+// a reference that a client has added. It is part of the stored format. Import does not take it for a source's.
+const ownBaseURL = "https://gateway.maskstore.invalid/fhir"
+
+func replaceReferences(text []byte, replace func(reference string) string) []byte {
+	return rawjson.ReplaceMemberStrings(text, "reference", replace)
+}
+
+// convertToID returns the served id of the resource whose fullUrl, or else whose stored name, is identity.
+func (l *List) convertToID(resourceType, identity string) string {
+	if strings.HasPrefix(identity, ownBaseURL) {
+		id := strings.TrimPrefix(identity, ownBaseURL+"/"+resourceType+"/")
+		if list, isServed := findList(resourceType, id); isServed && list == l.name { // A client may have moved the entry.
+			return id
+		}
+	}
+	return l.name.formatID(resourceType, identity)
+}
+
+// getBaseURL returns the URL against which the entry's relative references resolve, or "".
+func (e *entry) getBaseURL() string { return fhir.ParseReference(e.fullURL).BaseURL }
+
+// convertToServed returns the served form of a reference in the stored resource of e, or "" if that is its stored form.
+func (l *List) convertToServed(e *entry, reference string) string {
+	target := fhir.ParseReference(reference)
+	targetType := target.Name.GetType()
+	if target.Name == "" { // such as urn:uuid:
+		if entries := l.entriesByIdentity[reference]; len(entries) == 1 && entries[0].resourceType != patientType {
+			return entries[0].resourceType + "/" + entries[0].id
+		}
+		return ""
+	}
+	if !hasServedID(targetType) {
+		return ""
+	}
+	baseURL := cmp.Or(target.BaseURL, e.getBaseURL())
+	identity := baseURL + "/" + string(target.Name)
+	switch {
+	case baseURL == ownBaseURL:
+		return strings.TrimPrefix(reference, ownBaseURL+"/")
+	case baseURL == "":
+		if entries := l.findEntriesByName(target.Name); len(entries) == 1 {
+			return targetType + "/" + entries[0].id
+		} else if len(entries) > 1 {
+			return "" // Nothing says which of them is meant, so the reference must not resolve.
+		}
+		identity = string(target.Name)
+	case target.BaseURL != "" && !fhir.IsSourceURL(identity) && l.entriesByIdentity[identity] == nil:
+		return "" // The target is on another server.
+	}
+	return targetType + "/" + l.name.formatID(targetType, identity)
+}
+
+// hasServedID reports whether the API serves the resources of resourceType under ids of its own.
+func hasServedID(resourceType string) bool {
+	return resourceType != patientType && fhir.MayBeListed(resourceType)
+}
+
+// findEntriesByName builds its index on first use, because only an entry without a base URL needs it.
+func (l *List) findEntriesByName(name fhir.Name) []*entry {
+	if l.entriesByName == nil {
+		l.entriesByName = map[fhir.Name][]*entry{}
+		for _, e := range l.entries {
+			l.entriesByName[e.getName()] = append(l.entriesByName[e.getName()], e)
+		}
+	}
+	return l.entriesByName[name]
+}
+
+// storedReferences gives the references that a client sends for one entry their stored form.
+type storedReferences struct {
+	baseURL string
+	// byServedText has the entry's current references, and a reference to each entry of the list.
+	byServedText map[string]string
+}
+
+func (l *List) newStoredReferences(e *entry) storedReferences {
+	references := storedReferences{baseURL: e.getBaseURL(), byServedText: map[string]string{}}
+	for _, other := range l.entries {
+		served := other.resourceType + "/" + other.id
+		// Import keeps a Medication in the list while it finds a reference to it, and it understands these two forms.
+		forms := []string{string(other.getName()), other.fullURL}
+		if index := slices.IndexFunc(forms, func(form string) bool { return l.convertToServed(e, form) == served }); index >= 0 {
+			references.byServedText[served] = forms[index]
+		}
+	}
+	replaceReferences(e.stored.GetResource(), func(stored string) string {
+		references.byServedText[cmp.Or(l.convertToServed(e, stored), stored)] = stored
+		return stored
+	})
+	return references
+}
+
+// convertToStored is the inverse of convertToServed.
+func (r storedReferences) convertToStored(served string) string {
+	if stored, isKnown := r.byServedText[served]; isKnown {
+		return stored
+	}
+	// A relative reference would name a resource of the entry's source.
+	if target := fhir.ParseReference(served); target.BaseURL == "" && r.baseURL != ownBaseURL && hasServedID(target.Name.GetType()) {
+		return ownBaseURL + "/" + served
+	}
+	return served
+}
+
+// checkMedications refuses a new reference to a Medication of this server unless the list has it, because no reader of
+// the list could tell the drug.
+func (r storedReferences) checkMedications(resource []byte) error {
+	for _, reference := range fhir.ListMedicationReferences(resource) {
+		if _, isKnown := r.byServedText[reference.Text]; !isKnown && (reference.IsLocal || reference.IsRequired) {
+			return newError(ErrInvalidResource, "the reference %.128q names no Medication of this list; "+
+				"use medicationCodeableConcept or a contained Medication", reference.Text)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package fhirapi
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/rawjson"
+)
+
+var entityTagPattern = regexp.MustCompile(`^(?:W/)?"([^"]+)"$`)
+
+type update struct {
+	target    Target
+	members   rawjson.Object
+	versionID string // that the caller has read
+}
+
+// ParseUpdate returns the Write that replaces the resource of target with body. ifMatch has the values of that header.
+func ParseUpdate(target Target, body []byte, ifMatch []string) (Write, error) {
+	members, err := parseResource(target.Type, body)
+	if err != nil {
+		return nil, err
+	}
+	if id := members.GetString("id"); id != target.ID {
+		return nil, newError(ErrInvalidRequest, "the resource's id is %.128q, expected %q as in the URL", id, target.ID)
+	}
+	versionID := rawjson.SplitObject(members.GetValue("meta")).GetString("versionId")
+	if ifMatch != nil {
+		header := strings.Join(ifMatch, ",")
+		match := entityTagPattern.FindStringSubmatch(header)
+		if match == nil {
+			return nil, newError(ErrInvalidRequest, `If-Match is %.128q, expected W/"VERSION" with the resource's meta.versionId`, header)
+		}
+		versionID = match[1]
+	}
+	if versionID == "" {
+		return nil, newError(ErrVersionRequired, "keep the meta.versionId of the resource that you have read, or send its ETag in If-Match")
+	}
+	return &update{target: target, members: members, versionID: versionID}, nil
+}
+
+func (u *update) ListName() ListName { return u.target.List }
+
+func (u *update) Apply(list *List, now time.Time) ([]byte, Result, error) {
+	e, err := list.findEntry(u.target)
+	if err != nil {
+		return nil, Result{}, err
+	}
+	current := list.renderResource(e)
+	served := rawjson.SplitObject(current.JSON)
+	meta := mergeMeta(e.members, u.members)
+	hasSameMeta := isSameValue(mergeMeta(e.members, nil).Append(nil), meta.Append(nil))
+	if hasSameMeta && isSameValue(getContent(served).Append(nil), getContent(u.members).Append(nil)) {
+		return nil, Result{Resource: current}, nil
+	}
+	if u.versionID != current.VersionID {
+		return nil, Result{}, newError(ErrVersionConflict, "its version is %q, not %.64q; read it again", current.VersionID, u.versionID)
+	}
+	references := list.newStoredReferences(e)
+	if err := u.validateChange(served, references); err != nil {
+		return nil, Result{}, err
+	}
+	content := getContent(u.members)
+	for index, member := range content {
+		if isSameValue(served.GetValue(member.Name), member.Value) {
+			content[index].Value = e.members.GetValue(member.Name)
+		} else {
+			content[index].Value = replaceReferences(member.Value, references.convertToStored)
+		}
+	}
+	resource := encodeResource(e.resourceType, e.selectStoredID(), meta, e.selectUpdateTime(now), content)
+	e.stored.SetResource(resource, fhir.ParseDescription(resource))
+	return list.encodeChange(e.stored)
+}
+
+func (u *update) validateChange(served rawjson.Object, references storedReferences) error {
+	if err := validateResource(u.target.Type, u.members, served); err != nil {
+		return err
+	}
+	getSubject := func(members rawjson.Object) string {
+		return rawjson.SplitObject(members.GetValue(getSubjectMember(u.target.Type))).GetString("reference")
+	}
+	if subject := getSubject(u.members); subject != getSubject(served) && subject != patientType+"/"+u.target.List.PatientID {
+		return newError(ErrInvalidResource, "the patient is %.128q, but an update cannot change it; "+
+			"mark this resource as entered-in-error, and create another", subject)
+	}
+	return references.checkMedications(u.members.Append(nil))
+}
+
+// isSameValue reports whether sent is what a client makes of served without editing it. As in import, that includes
+// JavaScript's 0.5 for 0.50, but not the reverse.
+func isSameValue(served, sent jsontext.Value) bool {
+	if served == nil || bytes.Equal(served, sent) {
+		return served != nil
+	}
+	describe := func(value jsontext.Value) fhir.Digest {
+		return fhir.ParseDescription(rawjson.Object{{Name: "value", Value: value}}.Append(nil)).Digest
+	}
+	before, after := describe(served), describe(sent)
+	return before.HasSameContent(after) || (before.Content == after.Content && !fhir.HasPaddedNumber(sent))
+}
+
+// selectStoredID keeps the source's id. An entry that only its content has identified gets that name as its id,
+// so that its served id survives the update.
+func (e *entry) selectStoredID() string {
+	if e.fullURL != "" {
+		return e.members.GetString("id")
+	}
+	return strings.TrimPrefix(string(e.getName()), e.resourceType+"/")
+}
+
+// selectUpdateTime makes lastUpdated increase whatever the gateways' clocks say. So an edit that restores earlier
+// content has a new version, which a late copy of an earlier update does not match.
+func (e *entry) selectUpdateTime(now time.Time) time.Time {
+	previous, err := fhir.ParseTime(rawjson.SplitObject(e.members.GetValue("meta")).GetString("lastUpdated"))
+	if earliest := previous.Add(time.Millisecond); err == nil && earliest.After(now) {
+		return earliest
+	}
+	return now
+}

@@ -1,0 +1,199 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"mime"
+	"net/http"
+	"time"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/gateway/limits"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file connects package fhirapi to the store. fhir_http.go has the API's headers and errors.
+
+// errUnchanged ends a write whose result the record already has.
+var errUnchanged = errors.New("the record needs no change")
+
+func (h *handler) serveFHIR(c *call, path string) *problem {
+	baseURL, refusal := c.getFHIRBaseURL()
+	if refusal = cmp.Or(refusal, c.checkAcceptsJSON()); refusal != nil {
+		return refusal
+	}
+	request, err := fhirapi.ParseRequest(c.request.Method, path, c.request.URL.RawQuery)
+	if err != nil {
+		return convertError(err)
+	}
+	switch request.Interaction {
+	case fhirapi.InteractionCapabilities:
+		c.writeFHIR(http.StatusOK, fhirapi.EncodeCapabilities(baseURL))
+	case fhirapi.InteractionRead:
+		h.serveFromList(c, request.Target.List, func(list *fhirapi.List) ([]byte, error) {
+			resource, err := list.ReadResource(request.Target)
+			if err == nil {
+				c.setResourceETag(resource)
+			}
+			return resource.JSON, err
+		})
+	case fhirapi.InteractionSearch:
+		h.serveFromList(c, request.Search.List, func(list *fhirapi.List) ([]byte, error) {
+			return list.RunSearch(request.Search, baseURL), nil
+		})
+	default:
+		return h.serveFHIRWrite(c, request, baseURL)
+	}
+	return nil
+}
+
+// serveFromList responds with the body that render makes of the list.
+func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhirapi.List) ([]byte, error)) {
+	memory := c.memory.NewReservation()
+	defer memory.Release()
+	body, provesPatient, failure := h.renderList(c, name, memory, render)
+	c.holdResponse(memory, cap(body))
+	if failure == nil && !provesPatient {
+		failure = h.checkPatient(c, name)
+	}
+	if failure != nil {
+		writeOutcome(c.response, failure)
+		return
+	}
+	c.writeFHIR(http.StatusOK, body)
+}
+
+// renderList leaves the memory for the body, and more, in parsingMemory.
+func (h *handler) renderList(
+	c *call, name fhirapi.ListName, parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
+) (body []byte, provesPatient bool, failure *problem) {
+	memory := c.newOperationMemory(estimateRead)
+	defer memory.reservation.Release()
+	record, failure := h.readRecord(c, name.Key(), memory)
+	if failure != nil && failure.Code != problemNotFound.Code {
+		return nil, false, failure
+	}
+	if memory.reservation.Amount().Bytes == 0 {
+		c.chargeBytes(len(record.Value))
+	}
+	if refusal := c.reserveMemory(parsingMemory, estimateParsing(len(record.Value))); refusal != nil {
+		return nil, false, refusal
+	}
+	list, err := fhirapi.ParseList(name, fhirapi.Record{Value: record.Value, Exists: failure == nil, IsIncomplete: record.isIncomplete})
+	if err != nil {
+		return nil, false, convertError(err)
+	}
+	if record.isIncomplete {
+		c.response.Header().Set(incompleteHeader, "true")
+	}
+	body, err = render(list)
+	return body, list.ProvesPatient(), convertError(err)
+}
+
+// checkPatient returns problemUnknownPatient unless the chart of name has a Patient resource. It discloses nothing
+// else of that resource, so it needs only the right to read the list, whose emptiness would otherwise have two meanings.
+func (h *handler) checkPatient(c *call, name fhirapi.ListName) (failure *problem) {
+	key := name.PatientList().Key()
+	entry := h.newAuditEntry(c, operationExists, key)
+	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
+	memory := c.newOperationMemory(estimateRead)
+	defer memory.reservation.Release()
+	var record maskstore.Record
+	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
+		record, err = h.store.Get(ctx, key, limit)
+		return err
+	}
+	err := h.runOperation(c, operationExists, name.Key(), memory, 0, callStore)
+	switch {
+	case errors.Is(err, maskstore.ErrIncomplete):
+		err = nil
+	case errors.Is(err, maskstore.ErrNotFound), err == nil && !fhirapi.HasEntries(record.Value):
+		err = fhirapi.NewUnknownPatientError(name)
+	}
+	failure = convertError(err)
+	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, failure)) != nil {
+		return newAuditProblem()
+	}
+	return failure
+}
+
+func (h *handler) serveFHIRWrite(c *call, request fhirapi.Request, baseURL string) *problem {
+	contentType := c.request.Header.Get("Content-Type")
+	if mediaType, _, _ := mime.ParseMediaType(contentType); !fhirapi.IsJSONMediaType(mediaType) {
+		return problemUnsupportedMediaType.withDetail("Content-Type is %q, expected %s", contentType, fhirapi.MediaType)
+	}
+	upload := c.memory.NewReservation()
+	defer upload.Release()
+	body, refusal := c.readUpload(fhirapi.MaxResourceBytes, upload)
+	if refusal != nil {
+		return refusal
+	}
+	change, refusal := c.parseFHIRWrite(request, body)
+	if refusal != nil {
+		return refusal
+	}
+	if refusal := h.authorizeKey(c, operationPatch, change.ListName().Key()); refusal != nil {
+		return refusal
+	}
+	result, failure := h.writeList(c, change, body, request.Interaction == fhirapi.InteractionCreate)
+	upload.Release()
+	if failure != nil {
+		writeOutcome(c.response, failure)
+		return nil
+	}
+	c.chargeBytes(len(result.Resource.JSON))
+	c.writeFHIRResult(result, baseURL)
+	return nil
+}
+
+func (c *call) parseFHIRWrite(request fhirapi.Request, body []byte) (fhirapi.Write, *problem) {
+	memory := c.memory.NewReservation()
+	defer memory.Release()
+	if refusal := c.reserveMemory(memory, estimateParsing(len(body))); refusal != nil {
+		return nil, refusal
+	}
+	if request.Interaction == fhirapi.InteractionUpdate {
+		change, err := fhirapi.ParseUpdate(request.Target, body, c.request.Header["If-Match"])
+		return change, convertError(err)
+	}
+	requestID, refusal := parseOptionalRequestID(c.request.Header)
+	if refusal != nil {
+		return nil, refusal
+	}
+	requestID = cmp.Or(removeQuotes(requestID), rand.Text())
+	change, err := fhirapi.ParseCreation(request.Target.Type, body, c.request.Header["If-None-Exist"], requestID)
+	return change, convertError(err)
+}
+
+// writeList applies change atomically. That needs no request ID, because a change recognizes its own result.
+func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreation bool) (result fhirapi.Result, failure *problem) {
+	name := change.ListName()
+	var patientFailure *problem // It matters only if the list is empty.
+	if isCreation {
+		patientFailure = h.checkPatient(c, name)
+	}
+	update := func(current records.Record) (envelope.Plaintext, error) {
+		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), IsIncomplete: current.IsIncomplete()}
+		list, err := fhirapi.ParseList(name, record)
+		if err != nil {
+			return envelope.Plaintext{}, err
+		}
+		if patientFailure != nil && !list.ProvesPatient() {
+			return envelope.Plaintext{}, patientFailure
+		}
+		var value []byte
+		if value, result, err = change.Apply(list, time.Now()); err == nil && value == nil {
+			err = errUnchanged
+		}
+		return envelope.Plaintext{Value: value}, err
+	}
+	_, failure = h.writeRecord(c, write{operation: operationPatch, key: name.Key(), value: body, update: update})
+	if getOutcome(failure) == problemNotModified.Code {
+		failure = nil
+	}
+	return result, failure
+}
