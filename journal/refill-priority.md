@@ -29,7 +29,7 @@ The chosen rule counts work instead of time, so it needs no timer. At most 256 c
 
 ## The soak
 
-The unchanged `scenarios/soak-conditional.toml` ran once, on b086a7b with ballots as the default, and **failed**. It had ten cores of a busy machine, and used nine of them on average.
+The unchanged `scenarios/soak-conditional.toml` first ran on b086a7b with ballots as the default, and **failed**. It had ten cores of a busy machine, and used nine of them on average.
 
 | Check | Result |
 |---|---|
@@ -38,4 +38,13 @@ The unchanged `scenarios/soak-conditional.toml` ran once, on b086a7b with ballot
 | Failed operations | 902 writes and no read. The samples are timeouts on the hottest record. |
 
 So the throttled refills are gone. The cause of the failed writes is not established. The cores were nearly saturated, and that commit still decoded a whole request table for each ticket, which 80cf246 fixed.
-But the writers of a hot record now also take turns, which limits their rate. The soak must run again on more cores.
+But the writers of a hot record now also take turns, which limits their rate.
+
+The second run, on fd11d57, had that fix and 16 cores of its own, of which it used 12. It **passed**. The run does not tell which of the two differences ended the failures.
+
+| Check | Result |
+|---|---|
+| History | 15,445,907 operations, no violation |
+| Wiped servers | All 40 became active, in a median of 5.1 s and at most 8.0 s |
+| Failed operations | None |
+| Read p99 | 204 ms, and 529 ms on the hottest record |
