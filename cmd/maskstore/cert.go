@@ -110,7 +110,11 @@ Copy each result over the host's certificate_file. A running process uses it wit
 			if err != nil {
 				return err
 			}
-			current, err := issuer.ListCurrent()
+			listCurrent := issuer.ListCurrent
+			if len(ids) > 0 {
+				listCurrent = func() ([]provision.Certificate, error) { return issuer.ListCurrentOf(ids) }
+			}
+			current, err := listCurrent()
 			if err != nil {
 				return err
 			}

@@ -41,7 +41,7 @@ func checkSite(identity pki.Identity, sites []string, allowsUnlistedSite bool) e
 // checkIdentity checks a certificate that is about to be issued for a new key. Each ID belongs to one host,
 // so only the replacement of a host's key, under the same role, may repeat the ID of a valid certificate.
 func (i *Issuer) checkIdentity(identity pki.Identity, isNewHost bool) error {
-	issued, err := i.listByPrefix(identity.ID)
+	issued, err := i.findByIDs(identity.ID)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (i *Issuer) CheckInventory(servers []cluster.Server) error {
 		if i.isRevokedPermanently(server) {
 			return fmt.Errorf("server %s or its site %q is revoked permanently; create a bundle with a new name", server.ID, server.Site)
 		}
-		issued, err := i.listByPrefix(server.ID)
+		issued, err := i.findByIDs(server.ID)
 		if err != nil {
 			return err
 		}

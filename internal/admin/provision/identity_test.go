@@ -48,7 +48,7 @@ func TestBundleChecksSiteAndID(t *testing.T) {
 			f.expectError(err, test.expectedText)
 		}
 	}
-	issued, err := f.listByPrefix("ward")
+	issued, err := f.findByIDs("ward")
 	f.check(err)
 	_, err = f.revokeLocally(Selection{Serials: []string{issued[0].Serial}})
 	f.check(err)

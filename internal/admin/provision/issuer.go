@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
@@ -18,7 +19,10 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
-const certificateExtension = ".crt"
+const (
+	certificateExtension = ".crt"
+	issuedIndexFileName  = "issued.index" // in the state directory
+)
 
 // Issuer issues and revokes certificates, and keeps a copy of each one. It is safe for concurrent use.
 type Issuer struct {
@@ -28,16 +32,15 @@ type Issuer struct {
 	authority *pki.Authority
 	store     *cluster.Store
 	admin     config.Client
+	issued    issued.Directory
 	publisher *distribution.Publisher
 }
 
 // Certificate is an issued certificate.
 type Certificate struct {
-	pki.Identity
-	IsRevoked bool              `json:"revoked"`
-	IsRenewed bool              `json:"renewed"` // a later certificate has the same ID, role and key
-	PublicKey ed25519.PublicKey `json:"-"`
-	PEM       []byte            `json:"-"`
+	issued.Certificate
+	IsRevoked bool `json:"revoked"`
+	IsRenewed bool `json:"renewed"` // a later certificate has the same ID, role and key
 }
 
 func (c Certificate) isUsable(now time.Time) bool { return !c.IsRevoked && !now.After(c.NotAfter) }
@@ -61,7 +64,11 @@ func OpenIssuer(admin config.Client) (*Issuer, error) {
 
 func newIssuer(authority *pki.Authority, store *cluster.Store, admin config.Client) *Issuer {
 	publisher := &distribution.Publisher{Store: store, Key: authority.Key(), DownloadTimeout: pullTimeout / 2}
-	return &Issuer{authority: authority, store: store, admin: admin, publisher: publisher}
+	directory := issued.Directory{Path: admin.Admin.IssuedDirectory, Authority: authority}
+	if admin.StateDirectory != "" { // CreateCluster has none, and only adds certificates.
+		directory.IndexPath = filepath.Join(admin.StateDirectory, issuedIndexFileName)
+	}
+	return &Issuer{authority: authority, store: store, admin: admin, issued: directory, publisher: publisher}
 }
 
 // Map returns the administrator's latest map.
@@ -70,11 +77,13 @@ func (i *Issuer) Map() *cluster.Map { return i.store.Map() }
 // Issue certifies publicKey for the ID, site and role of identity. It refuses the key of a revoked certificate.
 func (i *Issuer) Issue(identity pki.Identity, publicKey ed25519.PublicKey, validity time.Duration) (Certificate, error) {
 	if i.store.Revocations() != nil {
-		issued, err := i.ListCertificates()
+		certificates, err := i.findCertificates(func(index *issued.Index) ([]issued.Entry, error) {
+			return index.FindByKey(pki.HashPublicKey(publicKey)), nil
+		})
 		if err != nil {
 			return Certificate{}, err
 		}
-		for _, certificate := range issued {
+		for _, certificate := range certificates {
 			if certificate.IsRevoked && certificate.PublicKey.Equal(publicKey) {
 				return Certificate{}, fmt.Errorf("the key is that of revoked certificate %s; create a new key with cert request", certificate.Serial)
 			}
@@ -170,16 +179,12 @@ func (i *Issuer) recordCertificate(certificatePEM []byte) (Certificate, error) {
 	if err != nil {
 		return Certificate{}, err
 	}
-	path := filepath.Join(i.admin.Admin.IssuedDirectory, certificate.ID+"-"+certificate.Serial+certificateExtension)
-	return certificate, atomicfile.Write(path, certificatePEM, publicFileMode)
+	return certificate, i.issued.Add(certificate.Certificate)
 }
 
 func (i *Issuer) parseCertificate(certificatePEM []byte) (Certificate, error) {
-	if err := i.authority.CheckSignature(certificatePEM); err != nil {
-		return Certificate{}, err
-	}
-	identity, publicKey, err := pki.ParseCertificate(certificatePEM)
-	return Certificate{Identity: identity, IsRevoked: i.store.IsRevoked(identity), PublicKey: publicKey, PEM: certificatePEM}, err
+	certificate, err := i.issued.Parse(certificatePEM)
+	return Certificate{Certificate: certificate, IsRevoked: i.store.IsRevoked(certificate.Identity)}, err
 }
 
 // CreateRequest writes a new private key to keyFile and its signing request to requestFile. It replaces neither.

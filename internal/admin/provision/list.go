@@ -2,51 +2,61 @@ package provision
 
 import (
 	"cmp"
-	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/pki"
 )
 
-// issuedFileName matches the names that the issuer gives. A certificate that was copied from a host may have any name.
-var issuedFileName = regexp.MustCompile(fmt.Sprintf(`-[0-9a-f]{%d}\.crt$`, 2*pki.SerialBytes))
+// ListCertificates returns every issued certificate, ordered by ID, role and time of issuance. It reads every file.
+func (i *Issuer) ListCertificates() ([]Certificate, error) {
+	stored, err := i.issued.ReadAll()
+	return i.describeCertificates(stored), err
+}
 
-// ListCertificates returns every issued certificate, ordered by ID, role and time of issuance.
-func (i *Issuer) ListCertificates() ([]Certificate, error) { return i.listByPrefix("") }
+// findCertificates is ListCertificates for the entries that find returns, and all others with the same keys.
+func (i *Issuer) findCertificates(find func(*issued.Index) ([]issued.Entry, error)) ([]Certificate, error) {
+	var stored []issued.Certificate
+	err := i.issued.Query(func(index *issued.Index) error {
+		entries, err := find(index)
+		if err == nil {
+			stored, err = index.ReadWithSameKeys(entries)
+		}
+		return err
+	})
+	return i.describeCertificates(stored), err
+}
 
-// listByPrefix is ListCertificates without the files whose names show an ID that does not start with prefix, in any letter case.
-func (i *Issuer) listByPrefix(prefix string) ([]Certificate, error) {
-	entries, err := os.ReadDir(i.admin.Admin.IssuedDirectory)
-	if err != nil {
-		return nil, err
+// findByIDs is findCertificates for ids in any letter case.
+func (i *Issuer) findByIDs(ids ...string) ([]Certificate, error) {
+	return i.findCertificates(func(index *issued.Index) (entries []issued.Entry, _ error) {
+		for _, id := range ids {
+			entries = append(entries, index.FindByID(id)...)
+		}
+		return entries, nil
+	})
+}
+
+func findBySites(index *issued.Index, isSelected func(site string) bool) (entries []issued.Entry) {
+	for _, site := range index.ListSites() {
+		if isSelected(site) {
+			entries = append(entries, index.FindBySite(site)...)
+		}
 	}
-	var certificates []Certificate
-	for _, entry := range entries {
-		hasOtherID := issuedFileName.MatchString(entry.Name()) && !strings.HasPrefix(strings.ToLower(entry.Name()), strings.ToLower(prefix))
-		if !strings.HasSuffix(entry.Name(), certificateExtension) || hasOtherID {
-			continue
-		}
-		path := filepath.Join(i.admin.Admin.IssuedDirectory, entry.Name())
-		certificatePEM, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		certificate, err := i.parseCertificate(certificatePEM)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		certificates = append(certificates, certificate)
+	return entries
+}
+
+// describeCertificates orders stored, which has all or none of each key's certificates, and adds their states.
+func (i *Issuer) describeCertificates(stored []issued.Certificate) (certificates []Certificate) {
+	for _, certificate := range stored {
+		certificates = append(certificates, Certificate{Certificate: certificate, IsRevoked: i.store.IsRevoked(certificate.Identity)})
 	}
 	slices.SortFunc(certificates, func(a, b Certificate) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Role, b.Role), a.NotBefore.Compare(b.NotBefore), cmp.Compare(a.Serial, b.Serial))
 	})
 	markRenewed(certificates)
-	return certificates, nil
+	return certificates
 }
 
 // markRenewed sets IsRenewed. Certificates of one ID with different keys may be on different hosts, so neither renews the other.
@@ -65,7 +75,17 @@ func markRenewed(sorted []Certificate) {
 // ListCurrent returns the latest certificate of each key that is not revoked.
 func (i *Issuer) ListCurrent() ([]Certificate, error) {
 	certificates, err := i.ListCertificates()
-	return slices.DeleteFunc(certificates, func(c Certificate) bool { return c.IsRevoked || c.IsRenewed }), err
+	return selectCurrent(certificates), err
+}
+
+// ListCurrentOf is ListCurrent for ids.
+func (i *Issuer) ListCurrentOf(ids []string) ([]Certificate, error) {
+	certificates, err := i.findByIDs(ids...)
+	return slices.DeleteFunc(selectCurrent(certificates), func(c Certificate) bool { return !slices.Contains(ids, c.ID) }), err
+}
+
+func selectCurrent(certificates []Certificate) []Certificate {
+	return slices.DeleteFunc(certificates, func(c Certificate) bool { return c.IsRevoked || c.IsRenewed })
 }
 
 // ListExpiring returns the certificates that are not revoked and expire within pki.ExpiryWarningPeriod of now. The issuer

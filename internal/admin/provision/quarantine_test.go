@@ -11,8 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The directory is older than the site, so it has none of the site's certificates.
@@ -76,4 +79,29 @@ func (c liveCluster) postdateCertificate(path string, issuedAt time.Time) {
 	identity.PostdatedTo = issuedAt
 	certificatePEM, err = authority.Issue(identity, publicKey, time.Now(), time.Hour)
 	c.check(errors.Join(err, os.WriteFile(path, certificatePEM, 0o600)))
+}
+
+// The held lock stands for the minute that the index of a large fleet takes to rebuild.
+func TestRevocationOfASiteDoesNotWaitForTheCertificateIndex(t *testing.T) {
+	c := startWithSpareSites(t)
+	configPath := c.createWorkstation("ward")
+	admin, _ := c.openAdminStore()
+	lock := flock.New(filepath.Join(admin.StateDirectory, "issued.index.lock"))
+	c.check(lock.Lock())
+	defer lock.Close()
+	var output bytes.Buffer
+	revoke := c.newCommand(t.Context(), "cert", "revoke", "--site", c.Servers[0].Site)
+	revoke.Stdout, revoke.Stderr = &output, &output
+	c.check(revoke.Start())
+	for index := 1; index < len(c.Servers); index++ {
+		c.waitUntil("the server had the revocation", func() bool {
+			return c.callServer(index, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.RevocationVersion > 0
+		})
+		c.expectAccess(configPath, c.Servers[index], false)
+	}
+	c.check(lock.Unlock())
+	if err := revoke.Wait(); err != nil {
+		t.Fatalf("cert revoke returned %v:\n%s", err, &output)
+	}
+	c.expectText(output.Bytes(), "Certificates revoked: 2.")
 }

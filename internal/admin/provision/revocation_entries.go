@@ -33,15 +33,15 @@ func (i *Issuer) signEntries(selection Selection, selected []Certificate) error 
 			serials = append(serials, entries...)
 		}
 	}
-	reservedBytes, hasOnlySites := siteReserveBytes, len(selection.IDs)+len(selection.Serials) == 0
-	if hasOnlySites {
+	reservedBytes := siteReserveBytes
+	if selection.hasOnlySites() {
 		reservedBytes = cutoffReserveBytes
 	}
 	allEntries := slices.Concat(serials, coveredEntries)
 	switch err := list.CheckCapacity(allEntries, sites, reservedBytes); {
 	case err == nil:
 		serials = allEntries
-	case hasOnlySites: // Issue still refuses the omitted keys, because their certificates are revoked.
+	case selection.hasOnlySites(): // Issue still refuses the omitted keys, because their certificates are revoked.
 	default:
 		return err
 	}

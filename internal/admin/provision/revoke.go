@@ -1,33 +1,18 @@
 package provision
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
+	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/repair/remote"
 )
-
-// Selection names certificates. A certificate is selected if it matches any element.
-type Selection struct {
-	IDs     []string
-	Serials []string
-	Sites   []string
-	// AcceptsOutage permits IDs and Sites that leave a group without a write quorum.
-	AcceptsOutage bool
-}
-
-// coversHost reports whether the selection includes every certificate that the host can have.
-func (s Selection) coversHost(id, site string) bool {
-	return slices.Contains(s.IDs, id) || containsSite(s.Sites, site)
-}
 
 // RevocationReport is the result of Revoke.
 type RevocationReport struct {
@@ -49,8 +34,8 @@ type ServerFailure struct {
 }
 
 // Revoke revokes the selected certificates and all others with the same keys. A selected ID or site is never certified again.
-// It persists the list and then sends it to all servers, for up to timeout. That excludes the reading of the issued
-// certificates, which can take seconds.
+// It persists the list and then sends it to all servers, for up to timeout. That excludes the search of the issued
+// certificates, which can take a minute if it has to rebuild their index.
 func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.Duration) (RevocationReport, error) {
 	_, client, err := i.connect(ctx)
 	if err != nil {
@@ -62,7 +47,7 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	if _, err := i.pullState(ctx, client, min(pullTimeout, timeout/4)); err != nil {
 		return RevocationReport{}, err
 	}
-	revoked, err := i.revokeLocally(selection)
+	revoked, err := i.revokeSitesFirst(ctx, client, selection)
 	if err != nil {
 		return RevocationReport{}, err
 	}
@@ -74,6 +59,34 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
 	}
 	return report, err
+}
+
+// revokeSitesFirst is like revokeLocally. But if selection has only sites of the map, whose
+// entries need no certificate, it sends those to the servers while it searches for their keys.
+func (i *Issuer) revokeSitesFirst(ctx context.Context, client *coordinator.Coordinator, selection Selection) ([]Certificate, error) {
+	isOutsideMap := func(site string) bool { return !containsSite(i.store.Map().GetSites(), site) }
+	if !selection.hasOnlySites() || slices.ContainsFunc(selection.Sites, isOutsideMap) {
+		return i.revokeLocally(selection)
+	}
+	if _, err := i.checkSelection(selection, nil); err != nil {
+		return nil, err
+	}
+	formerList := i.store.Revocations()
+	if err := i.signEntries(selection, nil); err != nil {
+		return nil, err
+	}
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sending.Go(func() { _, _ = i.pushRevocations(ctx, client) }) // The caller sends the complete list, and reports the result.
+	revoked, err := i.revokeSince(formerList, selection)
+	if err != nil {
+		defer time.AfterFunc(confirmationTimeout, cancel).Stop()
+		sending.Wait()
+		return nil, fmt.Errorf("the revocation of the sites is signed, but lacks their keys; run the command again: %w", err)
+	}
+	return revoked, nil
 }
 
 func (i *Issuer) isRevokedPermanently(server cluster.Server) bool {
@@ -104,18 +117,37 @@ func (i *Issuer) checkRemainingQuorums(selection Selection) error {
 
 // findUnattributed returns RevocationReport.WithoutSite and UnlistedSites.
 func (i *Issuer) findUnattributed() (withoutSite []Certificate, unlistedSites []string, err error) {
-	current, err := i.ListCurrent()
-	for _, certificate := range current {
-		switch {
-		case !certificate.isUsable(time.Now()):
-		case certificate.Site != "":
-			unlistedSites = append(unlistedSites, certificate.Site)
-		case !i.isLocalHost(certificate.Identity):
+	certificates, err := i.findCertificates(func(index *issued.Index) (_ []issued.Entry, err error) {
+		unlistedSites, err = i.findUnlistedSites(index)
+		return index.FindBySite(""), err
+	})
+	for _, certificate := range selectCurrent(certificates) {
+		if certificate.Site == "" && certificate.isUsable(time.Now()) && !i.isLocalHost(certificate.Identity) {
 			withoutSite = append(withoutSite, certificate)
 		}
 	}
-	slices.Sort(unlistedSites)
-	return withoutSite, slices.DeleteFunc(slices.Compact(unlistedSites), func(site string) bool { return containsSite(i.store.Map().GetSites(), site) }), err
+	return withoutSite, unlistedSites, err
+}
+
+// findUnlistedSites reads each such site's certificates only until it finds a valid one.
+func (i *Issuer) findUnlistedSites(index *issued.Index) (sites []string, err error) {
+	for _, site := range index.ListSites() {
+		if site == "" || containsSite(i.store.Map().GetSites(), site) || i.isRevokedPermanently(cluster.Server{Site: site}) {
+			continue
+		}
+		isValidAtSite := func(c Certificate) bool { return c.Site == site && !c.IsRenewed && c.isUsable(time.Now()) }
+		for entry := range slices.Chunk(index.FindBySite(site), 1) {
+			stored, err := index.ReadWithSameKeys(entry)
+			if err != nil {
+				return nil, err
+			}
+			if slices.ContainsFunc(i.describeCertificates(stored), isValidAtSite) {
+				sites = append(sites, site)
+				break
+			}
+		}
+	}
+	return sites, nil
 }
 
 // isLocalHost reports whether identity is one that CreateCluster makes for the administrator's machine.
@@ -127,85 +159,21 @@ func (i *Issuer) isLocalHost(identity pki.Identity) bool {
 // revokeLocally is Revoke without contact to any server. It returns the newly revoked certificates.
 // This directory may lack some certificates, so it always lists the selected keys, IDs and sites themselves.
 func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
+	return i.revokeSince(i.store.Revocations(), selection)
+}
+
+// revokeSince is revokeLocally, but returns the certificates that formerList did not revoke.
+func (i *Issuer) revokeSince(formerList *revocation.List, selection Selection) ([]Certificate, error) {
 	selected, err := i.selectCertificates(selection)
-	if err == nil && !selection.AcceptsOutage {
-		err = i.checkRemainingQuorums(selection)
-	}
 	if err != nil {
 		return nil, err
 	}
 	revoked := []Certificate{}
 	for _, certificate := range selected {
-		if !certificate.IsRevoked {
+		if !formerList.IsRevoked(certificate.Identity) {
 			certificate.IsRevoked = true
 			revoked = append(revoked, certificate)
 		}
 	}
 	return revoked, i.signEntries(selection, selected)
-}
-
-// selectCertificates fails if an element of selection matches no certificate, server or revoked site, which is probably a typing error.
-// It also selects the keys of the revoked certificates, which a stored or a full list may lack.
-func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) {
-	issued, err := i.ListCertificates()
-	if err != nil {
-		return nil, err
-	}
-	known, selectedKeys := i.listKnownIdentities(), map[string]bool{}
-	selectBy := func(field string, values []string, matches func(Certificate, string) bool) {
-		for _, value := range values {
-			hasMatch := value != "" && slices.ContainsFunc(known, func(identity pki.Identity) bool { return matches(Certificate{Identity: identity}, value) })
-			for _, certificate := range issued {
-				if matches(certificate, value) {
-					selectedKeys[string(certificate.PublicKey)], hasMatch = true, true
-				}
-			}
-			if !hasMatch {
-				err = errors.Join(err, fmt.Errorf("no issued certificate has %s %q; see cert list", field, value))
-			}
-		}
-	}
-	selectBy("ID", selection.IDs, func(c Certificate, id string) bool { return c.ID == id })
-	selectBy("serial", selection.Serials, func(c Certificate, serial string) bool { return c.Serial == serial })
-	selectBy("site", selection.Sites, func(c Certificate, site string) bool {
-		// A similar name that is no site of the map is a misspelling in the certificate.
-		return containsSite([]string{site}, c.Site) || c.Site != "" && isSimilarSite(site, c.Site) && !containsSite(i.store.Map().GetSites(), c.Site)
-	})
-	for _, site := range selection.Sites { // A misspelled argument would select only such certificates, and none of the site's servers.
-		err = cmp.Or(err, checkSite(pki.Identity{Site: site}, i.store.Map().GetSites(), true))
-	}
-	if err != nil {
-		return nil, err
-	}
-	ownPEM, err := os.ReadFile(i.admin.CertificateFile)
-	if err != nil {
-		return nil, err
-	}
-	own, err := i.parseCertificate(ownPEM)
-	if err == nil && (selectedKeys[string(own.PublicKey)] || selection.coversHost(own.ID, own.Site)) {
-		return nil, fmt.Errorf("the selection includes %s, which sends the list; first replace it with a certificate for a new key", i.admin.CertificateFile)
-	}
-	for _, certificate := range issued {
-		if certificate.IsRevoked && !certificate.PublicKey.Equal(own.PublicKey) {
-			selectedKeys[string(certificate.PublicKey)] = true
-		}
-	}
-	return slices.DeleteFunc(issued, func(c Certificate) bool { return !selectedKeys[string(c.PublicKey)] }), nil
-}
-
-// listKnownIdentities returns the servers of the map and the revoked sites, whose certificates this directory may lack.
-func (i *Issuer) listKnownIdentities() (identities []pki.Identity) {
-	for _, server := range remote.GetServers(i.store.Map()) {
-		identities = append(identities, pki.Identity{ID: server.ID, Site: server.Site})
-	}
-	if list := i.store.Revocations(); list != nil {
-		for _, entry := range list.Sites {
-			identities = append(identities, pki.Identity{Site: entry.Site})
-		}
-	}
-	return identities
-}
-
-func containsSite(sites []string, site string) bool {
-	return site != "" && slices.ContainsFunc(sites, func(other string) bool { return pki.GetSiteKey(other) == pki.GetSiteKey(site) })
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
@@ -85,10 +86,13 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 	if len(sites) == 0 {
 		return nil, nil
 	}
-	certificates, err := i.ListCurrent()
+	certificates, err := i.findCertificates(func(index *issued.Index) ([]issued.Entry, error) {
+		return findBySites(index, func(site string) bool { return containsSite(sites, site) || containsSite(keptSites, site) }), nil
+	})
 	if err != nil {
 		return nil, err
 	}
+	certificates = selectCurrent(certificates)
 	for _, site := range keptSites { // A misspelled name would not prevent the revocation.
 		hasCertificate := slices.ContainsFunc(certificates, func(c Certificate) bool { return containsSite([]string{site}, c.Site) })
 		if containsSite(targetSites, site) || (!containsSite(sites, site) && !hasCertificate) {

@@ -4,6 +4,8 @@ package revocation
 import (
 	"encoding/hex"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -110,6 +112,12 @@ func (r *List) IsRevoked(identity pki.Identity) bool {
 
 // IsKeyRevoked reports whether the list revokes every certificate of the public key.
 func (r *List) IsKeyRevoked(hash pki.KeyHash) bool { return r != nil && r.keyHashes[hash] }
+
+// KeyHashes iterates over the revoked public keys of a list that is not nil.
+func (r *List) KeyHashes() iter.Seq[pki.KeyHash] { return maps.Keys(r.keyHashes) }
+
+// IDs iterates over the IDs with a cutoff in a list that is not nil.
+func (r *List) IDs() iter.Seq[string] { return maps.Keys(r.cutoffByID) }
 
 // GetCutoff returns the latest time of issuance that the list revokes for the ID or the site of identity, or the zero time.
 func (r *List) GetCutoff(identity pki.Identity) time.Time {

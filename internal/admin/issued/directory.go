@@ -1,0 +1,116 @@
+// Package issued keeps the administrator's copy of each issued certificate, and finds some without reading the others.
+//
+// The files are authoritative, and an administrator may add or remove them. The index only says which files
+// to read, and is rebuilt when it is missing or damaged. See journal/certificate-index.md.
+package issued
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/pki"
+)
+
+const (
+	fileExtension = ".crt"
+	fileMode      = 0o644
+	// readBatchSize files are read by one goroutine.
+	readBatchSize = 256
+)
+
+// standardFileName matches the names that Add gives. A certificate that was copied from a host may have any name.
+var standardFileName = regexp.MustCompile(fmt.Sprintf(`-[0-9a-f]{%d}\.crt$`, 2*pki.SerialBytes))
+
+// Directory holds one file for each certificate. Several goroutines and processes may use it at once.
+type Directory struct {
+	Path string
+	// IndexPath is outside Path. If it is empty, Query must not be called.
+	IndexPath string
+	Authority *pki.Authority
+}
+
+// Certificate is one that the directory's authority has signed.
+type Certificate struct {
+	pki.Identity
+	PublicKey ed25519.PublicKey `json:"-"`
+	PEM       []byte            `json:"-"`
+}
+
+// Parse verifies and decodes a certificate, which may have expired.
+func (d Directory) Parse(certificatePEM []byte) (Certificate, error) {
+	if err := d.Authority.CheckSignature(certificatePEM); err != nil {
+		return Certificate{}, err
+	}
+	identity, publicKey, err := pki.ParseCertificate(certificatePEM)
+	return Certificate{Identity: identity, PublicKey: publicKey, PEM: certificatePEM}, err
+}
+
+// Add durably stores certificate.
+func (d Directory) Add(certificate Certificate) error {
+	fileName := certificate.ID + "-" + certificate.Serial + fileExtension
+	return d.indexNewFile(newEntry(fileName, certificate), func() error {
+		return atomicfile.Write(filepath.Join(d.Path, fileName), certificate.PEM, fileMode)
+	})
+}
+
+// ReadAll returns every certificate. It does not use the index.
+func (d Directory) ReadAll() ([]Certificate, error) {
+	fileNames, err := d.listFiles()
+	if err != nil {
+		return nil, err
+	}
+	return d.readFiles(fileNames)
+}
+
+// listFiles returns the names of the certificates in ascending order.
+func (d Directory) listFiles() ([]string, error) {
+	directory, err := os.Open(d.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	names, err := directory.Readdirnames(0)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, fileExtension) }), err
+}
+
+// readFiles returns a slice that is parallel to fileNames.
+func (d Directory) readFiles(fileNames []string) ([]Certificate, error) {
+	certificates := make([]Certificate, len(fileNames))
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for start := 0; start < len(fileNames); start += readBatchSize {
+		readers.Go(func() (err error) {
+			for index := start; index < min(start+readBatchSize, len(fileNames)) && err == nil; index++ {
+				certificates[index], err = d.readFile(fileNames[index])
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	return certificates, nil
+}
+
+func (d Directory) readFile(fileName string) (Certificate, error) {
+	path := filepath.Join(d.Path, fileName)
+	certificatePEM, err := os.ReadFile(path)
+	if err != nil {
+		return Certificate{}, err
+	}
+	certificate, err := d.Parse(certificatePEM)
+	if err != nil {
+		return Certificate{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return certificate, nil
+}
