@@ -40,6 +40,7 @@ type entry struct {
 	resourceType string
 	fullURL      string
 	id           string // as served
+	baseURL      string // see getBaseURL
 }
 
 // getName returns the type and the stored id. Like import, it names a resource without an id by its content.
@@ -163,18 +164,22 @@ func (l *List) renderResource(e *entry) Resource {
 func (l *List) appendResource(text []byte, e *entry) []byte {
 	meta := rawjson.SplitObject(e.members.GetValue("meta"))
 	meta.SetValue("versionId", rawjson.QuoteString(e.getVersionID()))
-	members := slices.Grow(rawjson.Object{
-		{Name: "resourceType", Value: e.members.GetValue("resourceType")},
-		{Name: "id", Value: rawjson.QuoteString(e.id)},
-		{Name: "meta", Value: meta.Append(nil)},
-	}, len(e.members))
+	text = meta.Append(appendStrings(text, `{"resourceType":"`, e.resourceType, `","id":"`, e.id, `","meta":`))
 	convert := func(reference string) string { return cmp.Or(l.convertToServed(e, reference), reference) }
 	for _, member := range e.members {
 		if !isHeaderMember(member.Name) {
-			members = append(members, rawjson.Member{Name: member.Name, Value: replaceReferences(member.Value, convert)})
+			member.Value = replaceReferences(member.Value, convert)
+			text = rawjson.Object{member}.AppendMembers(append(text, ','))
 		}
 	}
-	return members.Append(text)
+	return append(text, '}')
+}
+
+func appendStrings(text []byte, parts ...string) []byte {
+	for _, part := range parts {
+		text = append(text, part...)
+	}
+	return text
 }
 
 func isHeaderMember(name string) bool {

@@ -29,7 +29,12 @@ func (l *List) convertToID(resourceType, identity string) string {
 }
 
 // getBaseURL returns the URL against which the entry's relative references resolve, or "".
-func (e *entry) getBaseURL() string { return fhir.ParseReference(e.fullURL).BaseURL }
+func (e *entry) getBaseURL() string {
+	if e.baseURL == "" { // A mapped Patient has further segments in its fullUrl, but not in its source's URL.
+		e.baseURL = fhir.ParseReference(cmp.Or(e.stored.GetSourceURL(), e.fullURL)).BaseURL
+	}
+	return e.baseURL
+}
 
 // convertToServed returns the served form of a reference in the stored resource of e, or "" if that is its stored form.
 func (l *List) convertToServed(e *entry, reference string) string {

@@ -85,9 +85,9 @@ func (s *Search) appendLink(text []byte, relation, baseURL string, query url.Val
 // appendEntries ends each entry with a comma.
 func (l *List) appendEntries(text []byte, entries []*entry, mode, baseURL string) []byte {
 	for _, e := range entries {
-		text = fmt.Appendf(text, `{"fullUrl":"%s/%s/%s","resource":`, baseURL, e.resourceType, e.id)
+		text = appendStrings(text, `{"fullUrl":"`, baseURL, "/", e.resourceType, "/", e.id, `","resource":`)
 		text = l.appendResource(text, e)
-		text = fmt.Appendf(text, `,"search":{"mode":"%s"}},`, mode)
+		text = appendStrings(text, `,"search":{"mode":"`, mode, `"}},`)
 	}
 	return text
 }

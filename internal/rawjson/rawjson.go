@@ -2,6 +2,7 @@
 package rawjson
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -33,10 +34,13 @@ func (o Object) GetValue(name string) jsontext.Value {
 // GetString returns "" if the member is absent or is not a string.
 func (o Object) GetString(name string) string { return DecodeString(o.GetValue(name)) }
 
-// DecodeString returns "" unless value is a string.
+// DecodeString returns "" unless value is a string. It must have no surrounding white space.
 func DecodeString(value jsontext.Value) string {
 	if value.Kind() != '"' {
 		return ""
+	}
+	if last := len(value) - 1; last > 0 && value[0] == value[last] && bytes.IndexByte(value, '\\') < 0 {
+		return string(value[1:last])
 	}
 	text, _ := jsontext.AppendUnquote(nil, value)
 	return string(text)

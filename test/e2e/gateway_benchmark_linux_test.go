@@ -66,6 +66,9 @@ func startBenchmarkGateway(b *testing.B, binary, dataLimit string) benchmarkGate
 
 func (g benchmarkGateway) send(method, path string, body []byte, output io.Writer) error {
 	header := http.Header{"Authorization": {"Bearer " + g.token}, "Content-Type": {"application/json-patch+json"}}
+	if strings.HasPrefix(path, "/fhir/") {
+		header.Set("Content-Type", "application/fhir+json")
+	}
 	status, _, err := streamRequestWithHeader(g.ctx, method, g.url+path, header, bytes.NewReader(body), output)
 	if err == nil && status >= http.StatusMultipleChoices {
 		return fmt.Errorf("%s %s has status %d", method, path, status)
@@ -153,14 +156,14 @@ func BenchmarkGatewayRequests(b *testing.B) {
 	}
 }
 
-// measureAlternately calls send for each gateway in each iteration, so that a change of the machine's load affects all alike.
-func measureAlternately(b *testing.B, gateways map[string]benchmarkGateway, send func(benchmarkGateway) error) {
+// measureAlternately calls send for each alternative in each iteration, so that a change of the machine's load affects all alike.
+func measureAlternately[T any](b *testing.B, alternatives map[string]T, send func(T) error) {
 	durations := map[string][]time.Duration{}
-	names := slices.Sorted(maps.Keys(gateways))
+	names := slices.Sorted(maps.Keys(alternatives))
 	for b.Loop() {
 		for _, name := range names {
 			startedAt := time.Now()
-			requireNoError(b, send(gateways[name]))
+			requireNoError(b, send(alternatives[name]))
 			durations[name] = append(durations[name], time.Since(startedAt))
 		}
 	}

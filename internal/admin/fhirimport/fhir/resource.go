@@ -22,19 +22,29 @@ const (
 	maxTypeBytes = 64
 )
 
-var (
-	typePattern = regexp.MustCompile(`^[A-Z][A-Za-z]*$`)
-	idPattern   = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
-)
+// The FHIR API parses every reference that it serves, and regular expressions took a quarter of a search's time.
+
+func isUpperCase(character rune) bool { return 'A' <= character && character <= 'Z' }
+
+func isInvalidInType(character rune) bool {
+	return !isUpperCase(character) && (character < 'a' || character > 'z')
+}
+
+func isInvalidInID(character rune) bool {
+	isDigit := '0' <= character && character <= '9'
+	isPunctuation := character == '-' || character == '.' || character == '_'
+	return !isDigit && !isPunctuation && isInvalidInType(character)
+}
 
 // IsValidType reports whether resourceType has the form of a FHIR type.
 func IsValidType(resourceType string) bool {
-	return len(resourceType) <= maxTypeBytes && typePattern.MatchString(resourceType)
+	hasValidLength := resourceType != "" && len(resourceType) <= maxTypeBytes
+	return hasValidLength && isUpperCase(rune(resourceType[0])) && !strings.ContainsFunc(resourceType, isInvalidInType)
 }
 
 // ValidateID returns an error unless id can identify a resource. name is what the error calls it.
 func ValidateID(name, id string) error {
-	if len(id) > maxIDBytes || !idPattern.MatchString(id) {
+	if id == "" || len(id) > maxIDBytes || strings.ContainsFunc(id, isInvalidInID) {
 		return fmt.Errorf("%s is %.64q, expected 1 to %d letters, digits, '-', '.' or '_'", name, id, maxIDBytes)
 	}
 	return nil
