@@ -56,7 +56,7 @@ conflict is resolved.`,
 			return runImport(command, flags)
 		},
 	}
-	command.AddCommand(newImportConflictsCommand(), newImportUndoCommand(), newImportUnbindCommand())
+	command.AddCommand(newImportConflictsCommand(), newImportUndoCommand(), newImportUnbindCommand(), newImportAssignCommand())
 	flags.addCommonFlags(command, "client.toml")
 	set := command.Flags()
 	set.StringVar(&flags.input.Source, "source", "", "`NAME` of the system that made the export; always the same for one system (required)")

@@ -110,6 +110,40 @@ After an interruption, run it again.`,
 	return command
 }
 
+func newImportAssignCommand() *cobra.Command {
+	var source, site string
+	command := &cobra.Command{
+		Use:   "assign --source NAME --site SITE",
+		Short: "Set the site whose hosts may import a source",
+		Long: `Only the administrator and the hosts of a source's site may import it, undo its runs and unbind its
+patients. A source gets its site from the first import by a host that has one. Assign replaces
+that site, and needs admin.toml. It does not stop an import that is running.`,
+		Example: "  maskstore import assign --source north --site north-hospital --config admin.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if source == "" || site == "" {
+				return newUsageError("--source is %q and --site is %q, expected both", source, site)
+			}
+			cluster, err := connectImportCluster(command, bulk.Options{})
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			source = strings.ToLower(source)
+			previousSite, err := cluster.AssignSite(command.Context(), bulk.Options{Timeout: getTimeout(command)}, source, site)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "source %s belongs to the site %s (before: %s)\n", source, site, cmp.Or(previousSite, "none"))
+			}
+			return err
+		},
+	}
+	addConfigFlag(command, "admin.toml")
+	addTimeoutFlag(command, bulk.DefaultTimeout)
+	command.Flags().StringVar(&source, "source", "", "`NAME` of the source (required)")
+	command.Flags().StringVar(&site, "site", "", "`SITE` as in the certificates of its hosts (required)")
+	return command
+}
+
 // revisionFlags are the flags of the commands that change a source's entries without an export.
 type revisionFlags struct {
 	bulkFlags

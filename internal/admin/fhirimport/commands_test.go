@@ -51,6 +51,12 @@ func TestImportCommand(t *testing.T) {
 	r.WriteFile("deleted", `{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"AllergyIntolerance/a"}}]}`)
 	r.CheckCommand("import --source south --allow-gap --deleted deleted", 0, "1 removed")
 	c.CheckLists("", "rubber", "peanut")
+
+	administrator := c.NewCommandRunner()
+	r.CheckCommand("import assign --source south --site site-2", 1, "pass admin.toml")
+	administrator.CheckCommand("import assign --source west --site site-2", 1, `no source "west"`)
+	administrator.CheckCommand("import assign --source south --site site-2", 0, "belongs to the site site-2")
+	r.CheckCommand("import undo south-2", 1, `source "south" belongs to the site "site-2"`)
 }
 
 func TestSourcesAreKilledAndImportAgainBesideEdits(t *testing.T) {

@@ -34,7 +34,8 @@ type registeredSource struct {
 	BaseURL string // of its absolute references; may be empty
 	// DefinesPatientIDs is true of the first source, unless it has used a patient map.
 	DefinesPatientIDs bool
-	OwnsLegacyLists   bool // see merge.Source
+	OwnsLegacyLists   bool   // see merge.Source
+	Site              string // whose hosts may change the source; may be empty
 }
 
 // findSource returns -1 if no source is called name.
@@ -56,10 +57,11 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 			state.Sources = append(state.Sources, registeredSource{Name: name, DefinesPatientIDs: index == 0, OwnsLegacyLists: !declaresPatientIDs})
 		}
 		source := state.Sources[index]
+		refusal = r.checkSite(source)
 		switch {
 		case isNew && !r.plan.HasExport():
 			refusal = fmt.Errorf("the cluster has no source %q", name)
-		case declaresPatientIDs:
+		case refusal != nil, declaresPatientIDs:
 		case baseURL != "" && source.BaseURL != "" && baseURL != source.BaseURL:
 			refusal = fmt.Errorf("the export's base URL is %.128q, and that of source %q is %.128q: %w", baseURL, name, source.BaseURL, ErrPatientIDs)
 		case !isNew && !r.plan.NamesPatients:
@@ -73,6 +75,7 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 		case isCheck:
 			refusal = cmp.Or(r.checkUndoneSource(ctx, state), r.comparePatients(ctx, isNew))
 		}
+		source.Site = r.selectSite(source)
 		r.previousBaseURL = source.BaseURL
 		r.definesPatientIDs = source.DefinesPatientIDs
 		source.BaseURL, source.DefinesPatientIDs = cmp.Or(baseURL, source.BaseURL), source.DefinesPatientIDs && !r.options.HasPatientMap

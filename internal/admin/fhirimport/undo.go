@@ -41,6 +41,9 @@ func (c *Cluster) Undo(
 	if err != nil {
 		return r.result, err
 	}
+	if err := r.checkSite(sources[0]); err != nil {
+		return r.result, err
+	}
 	r.source = merge.Source{Name: source, OwnsLegacyLists: sources[0].OwnsLegacyLists, IsUndo: true}
 	r.definesPatientIDs = sources[0].DefinesPatientIDs
 	r.undoneRun = number

@@ -26,6 +26,7 @@ type RegisteredSource struct {
 	BaseURL           string
 	DefinesPatientIDs bool
 	OwnsLegacyLists   bool
+	Site              string // since format 4
 }
 
 // Source is the state of one source.
