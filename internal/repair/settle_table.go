@@ -16,12 +16,17 @@ func buildSettledTable(candidates []Candidate, settled wire.Version, now time.Ti
 	table := requesttable.Table{Horizon: settled.Position(), LastConditional: settled.Position()}
 	// The lowest candidate comes first, because only that one can be stable.
 	var entriesByCandidate [][]requesttable.Entry
-	var requests []requesttable.Request
+	var requests []requesttable.Entry
 	proven := map[uint64]requesttable.Entry{}
 	for _, candidate := range slices.Backward(candidates) {
 		decoded, _ := requesttable.Decode(candidate.table) // No client writes a malformed table.
 		entriesByCandidate = append(entriesByCandidate, decoded.Entries)
-		requests = append(requests, decoded.ListRequests()...)
+		for _, entry := range append(decoded.Evicted.ListEntries(), decoded.Entries...) {
+			if !candidate.isStable {
+				entry.Outcome = requesttable.Unknown
+			}
+			requests = append(requests, entry)
+		}
 		for _, entry := range decoded.Entries {
 			if candidate.isStable {
 				proven[entry.ID] = entry
@@ -29,7 +34,7 @@ func buildSettledTable(candidates []Candidate, settled wire.Version, now time.Ti
 		}
 	}
 	isKept := selectNewestIDs(entriesByCandidate)
-	table.MergeFingerprints(slices.DeleteFunc(requests, func(request requesttable.Request) bool { return isKept[request.ID] }), now)
+	table.Evicted.MergeEntries(slices.DeleteFunc(requests, func(request requesttable.Entry) bool { return isKept[request.ID] }), now)
 	for _, listed := range slices.Concat(entriesByCandidate...) {
 		if !isKept[listed.ID] {
 			continue

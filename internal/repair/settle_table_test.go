@@ -11,12 +11,14 @@ import (
 
 func TestSettledTableKeepsProvenOutcomesBesideAFullForgedTable(t *testing.T) {
 	now, settled := time.Unix(1e9, 0), wire.Version{Counter: firstSettledNumber, UnixNano: 1}
+	const evictedOffset = 1 << 20
 	encodeTable := func(firstID, count, counter uint64) []byte {
 		var table requesttable.Table
 		for index := range count {
 			etag := wire.Version{Counter: counter, Sequence: index + 1}
 			table.Entries = append(table.Entries, requesttable.NewEntry(firstID+index, now, requesttable.Applied, etag))
 		}
+		table.Evicted.AddEntry(new(requesttable.NewEntry(evictedOffset+firstID, now, requesttable.Conflict, settled)))
 		return table.Encode()
 	}
 	built := buildSettledTable([]Candidate{
@@ -37,8 +39,13 @@ func TestSettledTableKeepsProvenOutcomesBesideAFullForgedTable(t *testing.T) {
 			t.Errorf("request %d has the entry %+v, expected the outcome %d", id, entry, expected)
 		}
 	}
-	if _, isFound := table.FindEntry(1000); isFound || !table.Fingerprints.MatchesID(1000, now) {
-		t.Error("request 1000 exceeds the entries, and must have only a fingerprint")
+	// Request 1000 exceeds the entries, and the others were evicted before.
+	for id, expected := range map[uint64]requesttable.Outcome{
+		1000: requesttable.Unknown, evictedOffset + 1: requesttable.Conflict, evictedOffset + 1000: requesttable.Unknown,
+	} {
+		if outcome, isFound := table.Evicted.FindOutcome(id, now); !isFound || outcome != expected {
+			t.Errorf("FindOutcome(%d) returned %d and %t, expected the outcome %d", id, outcome, isFound, expected)
+		}
 	}
 	table.EvictEntries(now.Add(2*requesttable.Retention), requesttable.MaxEntryCount)
 	if table.Horizon != settled.Position() {

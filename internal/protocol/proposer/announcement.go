@@ -70,7 +70,7 @@ func decodeAnnouncement(encoded []byte) (a announcement, isValid bool) {
 func (a *announcement) isUndecidedIn(table *requesttable.Table, now time.Time) bool {
 	_, isRecorded := table.FindEntry(a.ID)
 	mayBeEvicted := a.Anchor.Less(table.Horizon) || (a.Kind == kindPatch && !table.RefusalHorizon.Less(a.Anchor))
-	if a.HasCopies && table.Fingerprints.MatchesID(a.ID, now) {
+	if _, isEvicted := table.Evicted.FindOutcome(a.ID, now); isEvicted && a.HasCopies {
 		return false
 	}
 	return !isRecorded && !mayBeEvicted

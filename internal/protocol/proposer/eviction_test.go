@@ -19,8 +19,9 @@ func checkRepetitionAfterBurst(t *testing.T, laterCount uint64) {
 	}
 	table.EvictEntries(recordedAt, requesttable.MaxEntryCount)
 	env.addPrepare(2, true, makeState(makeETag(1+laterCount), 1, table))
-	if _, err := env.runWrite(Request{ID: requestID}); env.changeCount > 0 {
-		t.Errorf("the repetition was applied again, and returned %v", err)
+	result, err := env.runWrite(Request{ID: requestID})
+	if err != nil || result.Outcome != requesttable.Applied || env.changeCount > 0 {
+		t.Errorf("the repetition was evaluated %d times, and returned %+v and %v", env.changeCount, result, err)
 	}
 }
 
@@ -30,6 +31,31 @@ func TestRequestIsRecognizedWhileItsTableHasSpace(t *testing.T) {
 
 func TestRequestIsRecognizedAfterABurstHasFilledItsTable(t *testing.T) {
 	checkRepetitionAfterBurst(t, requesttable.MaxEntryCount)
+}
+
+func TestBatchRetainsRequestsThatHaveCopies(t *testing.T) {
+	announcements := []announcement{
+		makeAnnouncement(kindPatch, 1, "+evicted"), makeAnnouncement(kindPatch, 2, "+new"),
+		makeAnnouncement(kindPatch, 3, "+excess"), makeAnnouncement(kindPatch, 4, "+anchored"),
+	}
+	for index := range 3 {
+		announcements[index].HasCopies = true
+	}
+	var table requesttable.Table
+	now := new(scriptedEnvironment).Now()
+	table.Evicted.AddEntry(new(requesttable.NewEntry(1, now, requesttable.Applied, makeETag(1))))
+	env, request := newTurnEnvironment(table, 10, announcements...), ownPatch
+	request.TableCapacity = requesttable.Capacity{EntryCount: 1, RetainedCount: table.CountRetainedRequests(now) + 2}
+	if _, err := env.runWrite(request); err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := string(env.sent[0].Value), "own+new+anchored"; actual != expected {
+		t.Errorf("the stored value is %q, expected %q", actual, expected)
+	}
+	stored, err := requesttable.Decode(env.sent[0].Table)
+	if evicted := stored.Evicted.ListEntries(); err != nil || len(evicted) != 2 || evicted[1].ID != 2 {
+		t.Errorf("the evicted requests are %v with the error %v, expected the IDs 1 and 2", evicted, err)
+	}
 }
 
 func TestFullTableRefusesOnlyRequestsWithoutAnAnchor(t *testing.T) {
@@ -46,7 +72,7 @@ func TestFullTableRefusesOnlyRequestsWithoutAnAnchor(t *testing.T) {
 		env := &scriptedEnvironment{stores: []bool{true}}
 		var table requesttable.Table
 		for index := range uint64(requesttable.MaxRetainedCount) {
-			table.Fingerprints.AddRequest(requesttable.Request{ID: (index + 1) << 32, UnixSeconds: uint32(env.Now().Add(-test.age).Unix())})
+			table.Evicted.AddEntry(&requesttable.Entry{ID: (index + 1) << 32, UnixSeconds: uint32(env.Now().Add(-test.age).Unix())})
 		}
 		env.addPrepare(2, true, makeState(makeETag(1), 1, table))
 		_, err := env.runWrite(test.request)

@@ -65,6 +65,7 @@ type Result struct {
 	// ETag is that of the written value or, after a conflict or a refusal, of the value that caused it. If
 	// it comes from another call's entry in the request table, it has only the first 8 bytes of its digest.
 	// A request with an ID that is Replaced gets the ETag of its replacement, which the application must not use.
+	// If the entry has been evicted, ETag is zero after a success, and otherwise the current one.
 	ETag wire.Version
 }
 

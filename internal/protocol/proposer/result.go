@@ -42,10 +42,14 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 		c.isDelegated = c.isDelegated || c.request.ID != 0
 		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}, nil
 	}
-	if c.anchor != nil && c.anchor.Less(table.Horizon) {
-		return nil, ErrEntryEvicted
+	if outcome, isFound := table.Evicted.FindOutcome(c.id, c.env.Now()); isFound && !c.request.isAnchored() {
+		c.isDelegated = true
+		if outcome.IsSuccess() {
+			return &Result{Outcome: outcome}, nil
+		}
+		return &Result{Outcome: outcome, ETag: etag}, nil
 	}
-	if !c.request.isAnchored() && table.Fingerprints.MatchesID(c.id, c.env.Now()) {
+	if c.anchor != nil && c.anchor.Less(table.Horizon) {
 		return nil, ErrEntryEvicted
 	}
 	expected := c.request.Expected

@@ -35,15 +35,15 @@ const (
 
 // Encode returns the stored form of t, which is empty for the zero Table.
 func (t *Table) Encode() []byte {
-	if len(t.Entries)+len(t.Fingerprints) == 0 && t.Horizon == (wire.Position{}) && t.LastConditional == (wire.Position{}) {
+	if len(t.Entries)+len(t.Evicted) == 0 && t.Horizon == (wire.Position{}) && t.LastConditional == (wire.Position{}) {
 		return nil
 	}
-	encoded := []byte{formatNumber}
+	encoded := append(make([]byte, 0, t.estimateEncodedBytes()), formatNumber)
 	for _, position := range []wire.Position{t.Horizon, t.RefusalHorizon, t.LastConditional} {
 		encoded = binary.AppendUvarint(encoded, position.Counter)
 		encoded = binary.AppendUvarint(encoded, position.Sequence)
 	}
-	encoded = appendFingerprints(encoded, t.Fingerprints)
+	encoded = appendEvicted(encoded, t.Evicted)
 	previous := &Entry{}
 	for index := range t.Entries {
 		encoded = appendEntry(encoded, previous, &t.Entries[index])
@@ -52,14 +52,25 @@ func (t *Table) Encode() []byte {
 	return encoded
 }
 
-func appendFingerprints(encoded []byte, fingerprints Fingerprints) []byte {
-	encoded = binary.AppendUvarint(encoded, uint64(len(fingerprints)))
-	for _, group := range fingerprints {
+func appendEvicted(encoded []byte, evicted EvictedRequests) []byte {
+	encoded = binary.AppendUvarint(encoded, uint64(len(evicted)))
+	for _, group := range evicted {
 		encoded = binary.AppendUvarint(encoded, uint64(group.unixSeconds))
-		encoded = binary.AppendUvarint(encoded, uint64(len(group.packed)/fingerprintBytes))
-		encoded = append(encoded, group.packed...)
+		encoded = binary.AppendUvarint(encoded, uint64(group.outcome))
+		encoded = binary.AppendUvarint(encoded, uint64(group.countIDs()))
+		encoded = append(encoded, group.ids...)
 	}
 	return encoded
+}
+
+// estimateEncodedBytes is at least the encoded size, unless most entries begin a chain.
+func (t *Table) estimateEncodedBytes() int {
+	const headerBytes, entryBytes = 64, 20
+	byteCount := headerBytes + entryBytes*len(t.Entries)
+	for _, group := range t.Evicted {
+		byteCount += groupHeaderSlotCount*idBytes + len(group.ids)
+	}
+	return byteCount
 }
 
 func appendEntry(encoded []byte, previous, entry *Entry) []byte {
@@ -119,7 +130,7 @@ func Decode(encoded []byte) (Table, error) {
 		position.Counter = d.readUvarint()
 		position.Sequence = d.readUvarint()
 	}
-	table.Fingerprints = d.readFingerprints()
+	table.Evicted = d.readEvicted()
 	table.Entries = slices.Grow(table.Entries, min(len(d.remaining)/minEntryBytes, MaxEntryCount))
 	var entry Entry
 	for len(d.remaining) > 0 && len(table.Entries) < MaxEntryCount {
@@ -141,19 +152,20 @@ type decoder struct {
 	hasFailed bool
 }
 
-func (d *decoder) readFingerprints() (fingerprints Fingerprints) {
+func (d *decoder) readEvicted() (evicted EvictedRequests) {
 	for range d.readUvarint() {
-		unixSeconds := uint32(d.readUvarint())
+		group := requestGroup{unixSeconds: uint32(d.readUvarint())}
+		group.outcome = Outcome(d.readUvarint())
 		count := d.readUvarint()
-		if count == 0 || count > uint64(len(d.remaining)/fingerprintBytes) {
+		if count == 0 || count > uint64(len(d.remaining)/idBytes) {
 			d.recordFailure()
 			return nil
 		}
-		packed := slices.Clip(d.remaining[:count*fingerprintBytes])
-		fingerprints = append(fingerprints, fingerprintGroup{unixSeconds, packed})
-		d.skipBytes(len(packed))
+		group.ids = slices.Clip(d.remaining[:count*idBytes]) // Without spare capacity, an insertion copies the IDs.
+		evicted = append(evicted, group)
+		d.skipBytes(len(group.ids))
 	}
-	return fingerprints
+	return evicted
 }
 
 func (d *decoder) readEntry(previous Entry) Entry {

@@ -62,7 +62,7 @@ type Entry struct {
 	// ETag is the record's after the request, with only the first 8 bytes of its digest.
 	ETag wire.Version
 	// IsAnchored means that the horizon stops every copy of the request once the entry is evicted.
-	// Any other entry leaves a fingerprint.
+	// Any other entry moves to Table.Evicted.
 	IsAnchored bool
 }
 
@@ -82,8 +82,8 @@ func TruncateETag(version wire.Version) wire.Version {
 type Table struct {
 	// Entries are in order of insertion.
 	Entries []Entry
-	// Fingerprints has every evicted request that is neither anchored nor expired.
-	Fingerprints Fingerprints
+	// Evicted has every evicted request that is neither anchored nor expired.
+	Evicted EvictedRequests
 	// Horizon is the position of the last evicted entry. The table has every entry with a higher position.
 	Horizon wire.Position
 	// RefusalHorizon is the position of the last evicted entry whose outcome is a refusal.
@@ -123,8 +123,9 @@ func (e *Entry) needsRetention(now time.Time) bool {
 }
 
 // CountRetainedRequests returns the number of requests that t must still recognize at now.
+// It adds a few for each group of t.Evicted, so that MaxRetainedCount bounds the encoded size.
 func (t *Table) CountRetainedRequests(now time.Time) int {
-	count := t.Fingerprints.countRequests(now)
+	count := t.Evicted.countSlots(now)
 	for index := range t.Entries {
 		if t.Entries[index].needsRetention(now) {
 			count++
@@ -136,14 +137,14 @@ func (t *Table) CountRetainedRequests(now time.Time) int {
 // EvictEntries removes the oldest entries while they exceed Retention or maxCount, and raises the horizon.
 // It also removes the expired fingerprints.
 func (t *Table) EvictEntries(now time.Time, maxCount int) {
-	t.Fingerprints.removeExpired(now)
+	t.Evicted.removeExpired(now)
 	for len(t.Entries) > min(MinEntryCount, maxCount) {
 		oldest := t.Entries[0]
 		if !isExpired(oldest.UnixSeconds, now) && len(t.Entries) <= maxCount {
 			return
 		}
 		if oldest.needsRetention(now) {
-			t.Fingerprints.AddRequest(Request{ID: oldest.ID, UnixSeconds: oldest.UnixSeconds})
+			t.Evicted.AddEntry(&oldest)
 		}
 		t.RaiseHorizon(oldest.ETag.Position())
 		if _, isRefusal := oldest.Outcome.RefusalCode(); isRefusal {

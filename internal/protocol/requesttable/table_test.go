@@ -43,7 +43,7 @@ func drawTable(random *rand.Rand) (table Table) {
 		entry := Entry{ID: random.Uint64(), UnixSeconds: random.Uint32(), Outcome: NewRefusal(uint16(drawNumber())), ETag: etag}
 		entry.IsAnchored = random.IntN(2) == 0
 		table.Entries = append(table.Entries, entry)
-		table.Fingerprints.AddRequest(Request{ID: random.Uint64(), UnixSeconds: random.Uint32N(100)})
+		table.Evicted.AddEntry(&Entry{ID: random.Uint64(), UnixSeconds: random.Uint32N(100), Outcome: Outcome(random.IntN(3))})
 	}
 	return table
 }
@@ -78,7 +78,11 @@ func TestEncodedSizes(t *testing.T) {
 		largest.Entries = append(largest.Entries, Entry{UnixSeconds: index << 31, Outcome: NewRefusal(math.MaxUint16), ETag: etag})
 	}
 	for index := range uint32(MaxRetainedCount + 2*MaxEntryCount) { // A restore can evict the entries of two tables.
-		largest.Fingerprints.AddRequest(Request{ID: 1, UnixSeconds: math.MaxUint32 - index%3600})
+		entry := Entry{ID: uint64(index), UnixSeconds: math.MaxUint32}
+		if index >= MaxRetainedCount {
+			entry.Outcome = Outcome(index)
+		}
+		largest.Evicted.AddEntry(&entry)
 	}
 	for name, test := range map[string]struct {
 		table    Table

@@ -62,7 +62,7 @@ func (b RecordBallot) getPredecessor() RecordBallot {
 
 // Sizes of an encoded request table. Package requesttable defines the encoding.
 const (
-	MaxTableBytes      = 768 << 10
+	MaxTableBytes      = 1152 << 10
 	MaxSmallTableBytes = 256 // see TableSmall
 )
 
