@@ -127,6 +127,7 @@ func (e *execution) runPlainWrite() {
 		entry.version.Digest = sha256.Sum256(value)
 		return proposer.Effect{Stored: value}, nil
 	}
+	request.TableCapacity = c.host.sim.tableCapacity
 	result, err := proposer.Write(c, request)
 	if c.host.err == nil {
 		e.WriteResult.Version, e.Err = result.ETag, err
@@ -177,6 +178,11 @@ func (c *proposerCall) update(change conditional.Change) (wire.Version, error) {
 		return proposer.Effect{Stored: stored}, err
 	}
 	result, err := c.runRequest(request)
+	if err == nil && result.Outcome.IsSuccess() && result.ETag.IsZero() && c.repetition != nil {
+		c.host.sim.counts[CountEvictedSuccesses]++
+		c.repetition.evictedOutcomes = append(c.repetition.evictedOutcomes, result.Outcome)
+		return wire.Version{}, errSuccessWithoutETag
+	}
 	if err == nil && result.Outcome == requesttable.Replaced && request.IsUnconditional {
 		// In the history, the request writes a version that no read returns, directly below its replacement.
 		sealed.Counter, sealed.UnixNano = result.ETag.Counter, result.ETag.UnixNano-1
@@ -196,7 +202,12 @@ func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, er
 	if c.repetition != nil {
 		read.startedAt = c.repetition.startedAt
 	}
+	request.TableCapacity = c.host.sim.tableCapacity
 	result, err := proposer.Write(c, request)
+	if errors.Is(err, proposer.ErrTableFull) && c.host.sim.hasSmallTables() {
+		c.host.sim.counts[CountFullTables]++
+		return result, fmt.Errorf("%w: %w", err, errExplained)
+	}
 	result.ETag = c.record.completeETag(result.ETag)
 	if err == nil && !result.Outcome.IsSuccess() {
 		c.record.endAccess(read, result.ETag)

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -23,6 +24,8 @@ type repetition struct {
 	hasResult bool
 	result    wire.Version // zero for a conflict
 	replaced  wire.Version // zero unless a copy has learned that another write replaced the request
+	// evictedOutcomes has the successes that copies have returned without an ETag.
+	evictedOutcomes []requesttable.Outcome
 }
 
 // newRepetition returns a request of r that has no copy yet.
@@ -101,10 +104,10 @@ func (c *conditionalCall) checkCopyResult(own *access, version wire.Version, err
 }
 
 // mayEvaluateAgain reports whether a repeated request is outside the guarantee. That needs a new generation,
-// or the eviction of the entry of a request that expects no single ETag.
+// or the expiry of a request that expects no single ETag.
 func (s *simulation) mayEvaluateAgain(r *record, expected *wire.Version) bool {
 	hasOneETag := expected != nil && !expected.IsZero()
-	return s.getGeneration(r) != 0 || (!hasOneETag && s.mayLackEntries(r))
+	return s.getGeneration(r) != 0 || (!hasOneETag && s.mayForgetRequests(r))
 }
 
 // checkRepetitions also covers the copies that have returned no result.
@@ -119,8 +122,9 @@ func (s *simulation) checkRepetitions(r *record) {
 				effects = append(effects, entry.version)
 			}
 		}
-		if len(effects) > 1 && !s.mayLackEntries(r) {
+		if len(effects) > 1 && !s.mayForgetRequests(r) {
 			s.reportViolation(ViolationRepeatedRequest, "copies of one request of %v took effect as %v", r, effects)
 		}
+		s.checkEvictedOutcomes(r, request)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	HasPatches bool
 	// HasLargeChanges gives every seed membership changes of up to six servers and, with ballots, of regions and owners.
 	HasLargeChanges bool
+	// HasSmallTables gives request tables so small a capacity that most seeds exceed it, and repeats more requests.
+	HasSmallTables bool
 	// Trace, if set, receives one line for each message, fault and operation.
 	Trace io.Writer
 }
@@ -147,6 +150,7 @@ type settings struct {
 	maxPendingCount    int
 	skipsMaintenance   bool // of the servers, which would take most of the time of a long script
 	minValueBytes      int
+	tableCapacity      requesttable.Capacity // zero for the default
 	adminClockOffset   time.Duration
 	hasOldClients      bool // their conditional writes ignore generations, as in release 0.3.0
 }
@@ -176,6 +180,9 @@ func newSimulation(seed uint64, options Options) *simulation {
 	s.hasLargeChanges = options.HasLargeChanges
 	s.hasPatches = options.HasPatches || seed%patchSeedInterval == patchSeedInterval-1
 	s.transport, s.hostsByCertificate = options.Transport, map[string]*host{}
+	if options.HasSmallTables {
+		s.tableCapacity = s.drawSmallCapacity()
+	}
 	s.ballots = options.Ballots.resolveForSeed(seed)
 	s.adversary = adversary{sim: s, period: time.Hour, isColluding: true}
 	s.adversary.random = rand.New(&s.adversary.source)

@@ -1,0 +1,29 @@
+package mutation
+
+const smallTablesTest = "TestSeedsWithSmallRequestTablesKeepThePromises"
+
+// These mutations let a record forget a request within its retention. Only seeds with small tables reach them.
+func init() {
+	addBallotMutations("internal/protocol/requesttable", []Mutation{{
+		Name: "eviction-forgets-a-recent-request", File: "table.go",
+		Old: "t.Evicted.AddEntry(&oldest)", New: "",
+		Test: smallTablesTest, TestPackage: simulationPackage, NeedsSchedule: true,
+	}})
+	addBallotMutations("internal/protocol/proposer", []Mutation{
+		{
+			Name: "batch-applies-an-evicted-request", File: "announcement.go",
+			Old: "isEvicted && a.HasCopies", New: "isEvicted && false",
+			Test: "TestBatchRetainsRequestsThatHaveCopies", NeedsSchedule: true,
+		},
+		{
+			Name: "batch-anchors-every-request", File: "exclusive.go",
+			Old: "!member.HasCopies", New: "true",
+			Test: "TestBatchRetainsRequestsThatHaveCopies", NeedsSchedule: true,
+		},
+	})
+	addBallotMutations("internal/repair", []Mutation{{
+		Name: "settle-forgets-evicted-requests", File: "settle_table.go",
+		Old: "decoded.Evicted.ListEntries()", New: "decoded.Evicted.ListEntries()[:0]",
+		Test: "TestEvictedRequestKeepsItsOutcome", TestPackage: simulationPackage, NeedsSchedule: true,
+	}})
+}
