@@ -20,6 +20,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
@@ -62,6 +63,7 @@ type Engine struct {
 	planner   planner
 	retries   *rpc.Budget
 	downlink  rpc.Downlink
+	tables    requesttable.Cache
 	// accusationRounds limits the calls of sendAccusations.
 	accusationRounds *rpc.Budget
 	nextExchangeAt   atomic.Int64 // see exchangeMaps

@@ -26,7 +26,8 @@ type ballotHistory struct {
 	baseETags map[wire.Version]wire.Version
 	// effectiveETags are the truncated ETags of the stable versions, of their tables' entries, and of the bases of both.
 	effectiveETags map[wire.Version]bool
-	hasHorizon     bool // in some table
+	usedBases      []wire.Version // the ETag of the base of each Store
+	hasHorizon     bool           // in some table
 	announcements  [][]byte
 	refusedBatches []*batch // in which no patch applied, so that they kept the ETag
 
@@ -88,6 +89,7 @@ func (r *record) hasTakenEffect(etag wire.Version) bool {
 }
 
 func (r *record) addBase(version, base wire.Version) {
+	r.ballots.usedBases = append(r.ballots.usedBases, base.ETag())
 	if r.ballots.baseETags == nil {
 		r.ballots.baseETags = map[wire.Version]wire.Version{}
 	}
@@ -182,7 +184,8 @@ func (s *simulation) checkWriteBack(request *wire.Request) {
 		s.reportViolation(ViolationForgedRead, "a read stored %s of %v, which no client wrote", formatVersion(version), r)
 	}
 	s.counts[CountEmptyBallots]++
-	s.addProposedVersion(r, register.StoreOptions{Version: version, Value: request.Value, Table: request.Table, Epoch: request.Map.Epoch})
+	table := r.ballots.tables[version.TableDigest] // request.Table may be abbreviated.
+	s.addProposedVersion(r, register.StoreOptions{Version: version, Value: request.Value, Table: table, Epoch: request.Map.Epoch})
 }
 
 // checkPrepare checks a Prepare that has ended without an error.

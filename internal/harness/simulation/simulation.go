@@ -103,6 +103,7 @@ type simulation struct {
 	checksOnlyResults bool
 	hasLargeChanges   bool
 	hasPatches        bool
+	tableCapacity     requesttable.Capacity // zero for the default
 	queues            queueSettings
 	trace             io.Writer
 
@@ -150,7 +151,6 @@ type settings struct {
 	maxPendingCount    int
 	skipsMaintenance   bool // of the servers, which would take most of the time of a long script
 	minValueBytes      int
-	tableCapacity      requesttable.Capacity // zero for the default
 	adminClockOffset   time.Duration
 	hasOldClients      bool // their conditional writes ignore generations, as in release 0.3.0
 }

@@ -31,17 +31,38 @@ func (s *simulation) mayForgetRequests(r *record) bool {
 	return s.getGeneration(r) != 0 || (r.ballots.hasHorizon && mayExpire)
 }
 
-// checkEvictedOutcomes requires that a request was reported as applied if, and only if, one of its values has taken effect.
+// checkEvictedOutcomes requires that a value of an applied request was used, and that no value of a replaced one has taken effect.
 func (s *simulation) checkEvictedOutcomes(r *record, request *repetition) {
 	if len(request.evictedOutcomes) == 0 || s.mayForgetRequests(r) {
 		return
 	}
 	hasEffect := slices.ContainsFunc(request.entries, func(entry *access) bool { return r.hasTakenEffect(entry.version) })
+	// An unconditional write that evicts the entry of its base leaves no other trace of that base.
+	wasBase := slices.ContainsFunc(request.entries, func(entry *access) bool {
+		return !entry.version.IsZero() && slices.Contains(r.ballots.usedBases, entry.version)
+	})
 	hasConflict := request.hasResult && request.result.IsZero()
 	for _, outcome := range request.evictedOutcomes {
-		if hasConflict || hasEffect != (outcome == requesttable.Applied) {
+		isJustified := !hasEffect
+		if outcome == requesttable.Applied {
+			isJustified = hasEffect || wasBase
+		}
+		if hasConflict || !isJustified {
 			s.reportViolation(ViolationRepeatedRequest, "an evicted request of %v has the outcome %d; effect: %t, conflict: %t",
 				r, outcome, hasEffect, hasConflict)
 		}
 	}
+}
+
+// expandTable returns the whole form of a table that some earlier table of r can expand, and any other as it is.
+func (r *record) expandTable(table []byte) []byte {
+	if !requesttable.IsAbbreviated(table) {
+		return table
+	}
+	for _, earlier := range r.ballots.tables {
+		if expanded, err := requesttable.NewReference(earlier).ExpandTable(table); err == nil {
+			return expanded
+		}
+	}
+	return table
 }

@@ -38,19 +38,16 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 		}
 		return nil, nil
 	}
-	if entry, isFound := table.FindEntry(c.id); isFound {
-		c.isDelegated = c.isDelegated || c.request.ID != 0
-		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}, nil
-	}
-	if outcome, isFound := table.Evicted.FindOutcome(c.id, c.env.Now()); isFound && !c.request.isAnchored() {
-		c.isDelegated = true
-		if outcome.IsSuccess() {
-			return &Result{Outcome: outcome}, nil
-		}
-		return &Result{Outcome: outcome, ETag: etag}, nil
+	recorded := c.findRecordedResult(table, etag)
+	// If a fast clock has expired the entry of this call's own proposal, a failure may be that of a later copy.
+	if recorded != nil && (recorded.Outcome.IsSuccess() || c.request.isAnchored()) {
+		return recorded, nil
 	}
 	if c.anchor != nil && c.anchor.Less(table.Horizon) {
 		return nil, ErrEntryEvicted
+	}
+	if recorded != nil {
+		return recorded, nil
 	}
 	expected := c.request.Expected
 	if !c.request.expectsOneETag() || isSameETag(expected, etag) {
@@ -61,6 +58,23 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	}
 	// A replaced ETag never matches again, so every copy of the request gets this result without an entry.
 	return &Result{Outcome: requesttable.Conflict, ETag: etag}, nil
+}
+
+// findRecordedResult returns nil unless table, whose version has etag, has the request's ID.
+func (c *call) findRecordedResult(table *requesttable.Table, etag wire.Version) *Result {
+	if entry, isFound := table.FindEntry(c.id); isFound {
+		c.isDelegated = c.isDelegated || c.request.ID != 0
+		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}
+	}
+	outcome, isFound := table.Evicted.FindOutcome(c.id, c.env.Now())
+	if !isFound || c.request.isAnchored() {
+		return nil
+	}
+	c.isDelegated = true
+	if outcome.IsSuccess() {
+		return &Result{Outcome: outcome}
+	}
+	return &Result{Outcome: outcome, ETag: etag}
 }
 
 // mayBeLost reports whether a recovery may have lost the version expected, and with it the entry of

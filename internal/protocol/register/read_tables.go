@@ -38,7 +38,7 @@ func (r *Read) fetchTable(c *candidate) {
 	providerCount -= (c.requested.table & r.findUnanswered()).Len()
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
-	request.TableChoice = wire.TableAny
+	r.requestTable(wire.TableAny)
 	for member := range r.selectMembers(c.vouchers&^c.requested.table, providerCount).All {
 		c.requested.table.Add(member)
 		r.send(sentRequest{member: member})
@@ -50,7 +50,8 @@ func (r *Read) addTable(reply *wire.Reply) {
 	if len(reply.Table) == 0 {
 		return
 	}
-	digest := wire.ComputeTableDigest(reply.Table)
+	received := r.expandTable(reply)
+	digest := wire.ComputeTableDigest(received)
 	var table []byte
 	assignTable := func(version *wire.Version) {
 		if version.TableDigest != digest {
@@ -58,9 +59,10 @@ func (r *Read) addTable(reply *wire.Reply) {
 		}
 		if c := r.getCandidate(version); c.table == nil {
 			if table == nil {
-				table = bytes.Clone(reply.Table)
+				table = bytes.Clone(received)
 			}
 			c.table = table
+			r.cacheTable(c)
 		}
 	}
 	assignTable(&reply.Committed)

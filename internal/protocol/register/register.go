@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/sentinel"
 )
@@ -65,7 +66,8 @@ type Group struct {
 	Thresholds  quorum.Thresholds
 	Plan        Plan
 	Sender      Sender
-	Inspections InspectionCache // may be nil
+	Inspections InspectionCache     // may be nil
+	Tables      *requesttable.Cache // may be nil
 	// Deadline, unless 0, is when the driver gives up. It only limits optional waits.
 	Deadline time.Duration
 	// Seed determines the jitter of retries.

@@ -126,10 +126,7 @@ func Decode(encoded []byte) (Table, error) {
 		return Table{}, fmt.Errorf("%w: format number is %d, expected %d", ErrMalformed, encoded[0], formatNumber)
 	}
 	d := decoder{remaining: encoded[1:]}
-	for _, position := range []*wire.Position{&table.Horizon, &table.RefusalHorizon, &table.LastConditional} {
-		position.Counter = d.readUvarint()
-		position.Sequence = d.readUvarint()
-	}
+	d.readPositions(&table)
 	table.Evicted = d.readEvicted()
 	table.Entries = slices.Grow(table.Entries, min(len(d.remaining)/minEntryBytes, MaxEntryCount))
 	var entry Entry
@@ -152,20 +149,36 @@ type decoder struct {
 	hasFailed bool
 }
 
+func (d *decoder) readPositions(table *Table) {
+	for _, position := range []*wire.Position{&table.Horizon, &table.RefusalHorizon, &table.LastConditional} {
+		position.Counter = d.readUvarint()
+		position.Sequence = d.readUvarint()
+	}
+}
+
 func (d *decoder) readEvicted() (evicted EvictedRequests) {
-	for range d.readUvarint() {
-		group := requestGroup{unixSeconds: uint32(d.readUvarint())}
-		group.outcome = Outcome(d.readUvarint())
-		count := d.readUvarint()
-		if count == 0 || count > uint64(len(d.remaining)/idBytes) {
-			d.recordFailure()
-			return nil
-		}
-		group.ids = slices.Clip(d.remaining[:count*idBytes]) // Without spare capacity, an insertion copies the IDs.
-		evicted = append(evicted, group)
-		d.skipBytes(len(group.ids))
+	for count := d.readUvarint(); count > 0 && !d.hasFailed; count-- {
+		evicted = append(evicted, d.readGroup())
 	}
 	return evicted
+}
+
+func (d *decoder) readGroup() requestGroup {
+	group := requestGroup{unixSeconds: uint32(d.readUvarint())}
+	group.outcome = Outcome(d.readUvarint())
+	group.ids = d.readBytes(min(d.readUvarint(), wire.MaxTableBytes) * idBytes)
+	return group
+}
+
+// readBytes fails if byteCount is 0. The result has no spare capacity, so an insertion copies it.
+func (d *decoder) readBytes(byteCount uint64) []byte {
+	if byteCount > uint64(len(d.remaining)) {
+		d.recordFailure()
+		return nil
+	}
+	field := slices.Clip(d.remaining[:byteCount])
+	d.skipBytes(len(field))
+	return field
 }
 
 func (d *decoder) readEntry(previous Entry) Entry {

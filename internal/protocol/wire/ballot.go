@@ -66,6 +66,9 @@ const (
 	MaxSmallTableBytes = 256 // see TableSmall
 )
 
+// MaxKnownGroupCount bounds Request.KnownGroups.
+const MaxKnownGroupCount = 64
+
 // TableDigest is the start of the SHA-256 of an encoded request table. The empty table has the zero TableDigest.
 // Only trusted clients write tables, so a server would need a second preimage to replace one.
 type TableDigest [16]byte

@@ -20,7 +20,7 @@ var (
 		{Kind: KindStore, Version: low, IsReplaced: true},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, IsWriteBack: true},
 		{Kind: KindInstall, Version: editedVersion, Table: []byte("table"), IsRecovery: true},
-		{Kind: KindFetch, Versions: []Version{editedVersion, low, plainVersion}, TableChoice: TableAny},
+		{Kind: KindFetch, Versions: []Version{editedVersion, low, plainVersion}, TableChoice: TableAny, KnownGroups: []uint64{1, 1 << 63}},
 		{Kind: KindReportTerms, ReportTerms: &ReportTermsRequest{Partitions: []uint32{1, 2}}},
 		{Kind: KindAdvance, Advance: &AdvanceRequest{Terms: []PartitionTerm{{1, 2}}}},
 		{Kind: KindSetFloor, SetFloor: &SetFloorRequest{BootID: 3, Terms: []PartitionTerm{{1, math.MaxUint64}}}},

@@ -18,6 +18,7 @@ const (
 	fieldTicketID
 	fieldMinTurn
 	fieldPreparesWriteBack
+	fieldKnownGroups
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -47,6 +48,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.TicketID != 0, fieldTicketID)
 	fields.addIf(r.MinTurn.Microseconds() > 0, fieldMinTurn)
 	fields.addIf(r.Kind == KindPrepare && r.IsWriteBack, fieldPreparesWriteBack)
+	fields.addIf(len(r.KnownGroups) > 0, fieldKnownGroups)
 	return fields
 }
 
@@ -98,6 +100,12 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	}
 	if fields.contains(fieldMinTurn) {
 		c.codeMicroseconds(&r.MinTurn)
+	}
+	if fields.contains(fieldKnownGroups) {
+		codeLength(c, &r.KnownGroups, 8, MaxKnownGroupCount)
+		for index := range r.KnownGroups {
+			c.codeUint64(&r.KnownGroups[index])
+		}
 	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
