@@ -12,4 +12,4 @@
 - **Failed attempts:** `findCopy` reported an unknown outcome for a false condition if a log had dropped entries. A new request then got 504 too, after 128 writes of the record, and a log never regains its entries.
   That breaks H3, and the examples, which begin with such a creation and rely on 412.
   Not built: keeping only the latest creation's ID for ever, which would cover a record that is never deleted. Release 0.3.0 refuses a new field in the log or the envelope, and a blind write would not carry the ID over in the envelope.
-- **With ballots:** A record keeps its last 1,024 requests for 15 minutes. `TestLateRepetitionOfACreationIsRecognized` in test/e2e covers that. [A larger burst](bug-burst-evicts-a-recent-request.md) leaves fingerprints.
+- **With ballots:** A record keeps its last 1,024 requests for 15 minutes. `TestLateRepetitionOfACreationIsRecognized` in test/e2e covers that. [A larger burst](bug-burst-evicts-a-recent-request.md) leaves the IDs and outcomes of the evicted ones.
