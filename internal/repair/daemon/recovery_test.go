@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -45,7 +46,7 @@ func (f fixture) requireRecordCount(connection *daemon.Connection, process *devc
 		return err
 	})
 	if actual := reply.Control.Server.RecordCount; actual != expected {
-		f.Fatalf("%s has %d records, expected %d", process.ID, actual, expected)
+		f.Fatalf("%s has %d records, expected %d; its undecided records are %v", process.ID, actual, expected, reply.Control.Server.Undecided)
 	}
 }
 
@@ -107,10 +108,27 @@ func (f fixture) requirePartialWrite(connection *daemon.Connection, servers []*d
 			}
 		}
 		if hasAbstainer && !slices.Contains(slices.Collect(maps.Values(holderCounts)), f.Map().Faults) {
-			return fmt.Errorf("record %v is undecided with the pending versions %v", record, holderCounts)
+			return fmt.Errorf("record %v is undecided with the pending versions %v%s", record, holderCounts, describeCopies(connection, servers, record))
 		}
 		return nil
 	})
+}
+
+// describeCopies returns a line for each server with its state, promise and versions of record.
+func describeCopies(connection *daemon.Connection, servers []*devcluster.Process, record wire.RecordID) string {
+	var text strings.Builder
+	for _, process := range servers {
+		reply, err := callServer(connection, process, wire.Request{Kind: wire.KindPrepare, Record: record, Cursor: wire.MaxVersion})
+		if err != nil {
+			fmt.Fprintf(&text, "\n%v", err)
+			continue
+		}
+		fmt.Fprintf(&text, "\n%s is %v, has promised %v, and has", process.ID, reply.State, reply.Promise)
+		for _, version := range append([]wire.Version{reply.Committed}, reply.Versions...) {
+			fmt.Fprintf(&text, " %v@%v", version, version.RecordBallot)
+		}
+	}
+	return text.String()
 }
 
 func TestServersRecoverUnderLoad(t *testing.T) { testRecoveryUnderLoad(t, startFixture(t, 64, 2)) }
