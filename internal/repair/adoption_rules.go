@@ -11,6 +11,16 @@ import (
 // promisedPages are the replies to one Prepare that have promised its ballot. Each is from another member.
 type promisedPages []*wire.Reply
 
+// countListing returns the number of pages that have a committed or pending version which matches.
+func (p promisedPages) countListing(matches func(wire.Version) bool) (count int) {
+	for _, page := range p {
+		if matches(page.Committed) || slices.ContainsFunc(page.Versions, matches) {
+			count++
+		}
+	}
+	return count
+}
+
 // adoptionRule reports whether no version above the adopted one can be chosen below the ballot that pages have promised.
 type adoptionRule func(pages promisedPages, adopted wire.Version) bool
 
@@ -40,13 +50,17 @@ func (r sourceRule) excludesHigherVersions(pages promisedPages, adopted wire.Ver
 	return isExcluded(listsAllHigher) // This covers the versions that no page lists.
 }
 
-// replacesAnyVersion is the adoptionRule of the administrator's choice for a suspended record.
-func replacesAnyVersion(promisedPages, wire.Version) bool { return true }
+// exceedsChosenETags is the adoptionRule of the administrator's choice for a suspended record.
+//
+// A choice replaces any version, but ETags must not fall. Only another choice of the same generation can have
+// a higher one, after two runs have signed identical maps. If that is chosen, b+1 of the pages show it or a successor.
+func (g *groupSurvey) exceedsChosenETags(pages promisedPages, choice wire.Version) bool {
+	isHigher := func(listed wire.Version) bool { return choice.ETag().Less(listed.ETag()) }
+	return pages.countListing(isHigher) < g.Vouch
+}
 
 // listsNoNewerVersion is the adoptionRule of a recovery that has too few sources, and may therefore lose writes.
 func (g *groupSurvey) listsNoNewerVersion(pages promisedPages, adopted wire.Version) bool {
 	isNewer := func(listed wire.Version) bool { return adopted.Less(listed) && !g.isOutranked(listed, adopted) }
-	return !slices.ContainsFunc(pages, func(page *wire.Reply) bool {
-		return isNewer(page.Committed) || slices.ContainsFunc(page.Versions, isNewer)
-	})
+	return pages.countListing(isNewer) == 0
 }

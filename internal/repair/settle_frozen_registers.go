@@ -63,3 +63,6 @@ func (s *settlement) listLaterSlotHolders() (holderIDs []string) {
 	}
 	return holderIDs
 }
+
+// replacesAnyVersion is the adoptionRule of a fence.
+func replacesAnyVersion(promisedPages, wire.Version) bool { return true }

@@ -59,6 +59,10 @@ var repairBallotMutations = []Mutation{
 		Old: "buildSettledTable(candidates,", New: "buildSettledTable(nil,",
 	},
 	{
+		Name: "settle-lowers-the-etag", File: "repair/adoption_rules.go", Test: "TestConcurrentSettlementsKeepTheOrderOfETags",
+		Old: "(isHigher) < g.Vouch", New: "(isHigher) <= g.GroupSize",
+	},
+	{
 		Name: "audit-ignores-deleted-registers", File: "coordinator/engine/evidence.go", Test: "TestDeletionOfARegisterProvesNoFalseCommit",
 		Old: "e.options.Store.Map().RegisterDeletionEpoch", New: "0",
 	},

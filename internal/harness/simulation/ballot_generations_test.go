@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
@@ -113,4 +114,30 @@ func TestCreationInABallotConflictsWithALateImportOfTheFirstRelease(t *testing.T
 	actual := s.waitForResult(s.startRead(reader))
 	s.require(actual.ETag() == imported, "the read returned %v, expected the import %v", actual, imported)
 	creator.requireConflict()
+}
+
+// Two runs that start together sign identical maps, so both own the suspension and select the same counter.
+func TestConcurrentSettlementsKeepTheOrderOfETags(t *testing.T) {
+	s := newWriteScript(t, BallotsFromStart)
+	s.writeToAll()
+	s.writePartially(s.holders[:2]...)
+	wipeDisks(s.holders[5])
+	s.restartWithoutTwoServers(s.record)
+	earlier := s.startSettle(chooseLowest, s.record.id)
+	prepares := s.interruptLink(holdMessage, link{from: earlier.host, kinds: []wire.Kind{wire.KindPrepare}})
+	s.waitUntil("settle prepares its ballot", func() bool { return len(prepares.held) > 0 })
+
+	later := s.record.choices[0]
+	value := s.createValue(s.record, 0)
+	later.UnixNano++
+	later.Digest = sha256.Sum256(value)
+	later = s.placeInSharedBallot(s.record.id, later)
+	s.record.addBlindWrite(later, value)
+	for _, member := range slices.Concat(s.lagging, s.holders) {
+		s.storeAndCommit(member, write{later, value})
+	}
+	s.removeRule(prepares)
+	s.require(s.waitForCommand(earlier) != nil && s.counts[CountSettled] == 0, "settle stored a choice below the ETag %v", later)
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.requireValue(later)
 }

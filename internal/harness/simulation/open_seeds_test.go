@@ -25,11 +25,3 @@ func TestKnownFailingSeeds(t *testing.T) {
 		})
 	}
 }
-
-func TestConcurrentSettlementsKeepTheOrderOfETags(t *testing.T) {
-	knownbug.ExpectFailure(t, "simulator-40", "does not descend", func(t *testing.T) {
-		if violation := Run(200007147, Options{Ballots: BallotsBySeed}).Violation; violation != nil {
-			t.Errorf("%v", violation)
-		}
-	})
-}

@@ -37,17 +37,25 @@ func callServer(connection *daemon.Connection, process *devcluster.Process, requ
 	return reply, nil
 }
 
-// requireRecordCount checks a server's count once it has answered.
+// requireRecordCount fails at once if a server lacks a record for which it answers. A catch-up leaves
+// a record undecided if its read is slow, so the count must be exact only when none is undecided.
 func (f fixture) requireRecordCount(connection *daemon.Connection, process *devcluster.Process, expected uint64) {
 	f.Helper()
-	var reply *wire.Reply
-	f.waitUntil(func() (err error) {
-		reply, err = callServer(connection, process, wire.Request{Kind: wire.KindStatus})
+	f.waitUntil(func() error {
+		reply, err := callServer(connection, process, wire.Request{Kind: wire.KindStatus})
+		if err != nil {
+			return err
+		}
+		status := reply.Control.Server
+		if status.RecordCount == expected {
+			return nil
+		}
+		err = fmt.Errorf("%s has %d records, expected %d; %v are undecided", process.ID, status.RecordCount, expected, status.Undecided)
+		if status.RecordCount > expected || status.RecordCount+uint64(len(status.Undecided)) < expected {
+			f.Fatal(err)
+		}
 		return err
 	})
-	if actual := reply.Control.Server.RecordCount; actual != expected {
-		f.Fatalf("%s has %d records, expected %d; its undecided records are %v", process.ID, actual, expected, reply.Control.Server.Undecided)
-	}
 }
 
 // listUndecidedRecords waits until every partition of servers is active.
