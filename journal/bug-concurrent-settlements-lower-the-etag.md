@@ -1,11 +1,11 @@
-# Concurrent runs of `settle` can lower a record's ETag (simulator-40)
+# Concurrent runs of `settle` can lower a record's ETag
 
-Open. `maskstore-harness simulate --ballots by-seed --first-seed 200007147 --seeds 1` shows it, and `TestConcurrentSettlementsKeepTheOrderOfETags` keeps it as an expected failure.
-
-Two runs of `settle` work on one record in one generation, so both select the same counter. The run with the earlier time gets the later ballot.
-Its version is then higher than the other run's stable version, but its ETag is lower. The protocol assumes that ETags never fall from one chosen version to the next.
-
-In the seed, the record is suspended, both runs report a failure, and no client has read either value when the check fails.
-By the code, a server that has committed the first version would refuse an agent's Install of the second. That was not tested.
-
-A fix would make `settle` check, after its Prepare, that its ETag is above those of the vouched versions.
+- **ID:** simulator-40. **Status:** fixed.
+- **Found by:** the simulator, in seed 200007147 with `--ballots by-seed` at fd11d57.
+- **Symptom:** Of two stable choices, the one with the higher ballot had the lower ETag. The protocol assumes that ETags never fall from one chosen version to the next.
+- **Cause:** Two runs signed identical maps, so each took the suspension for its own, and both selected the same counter. The run with the earlier time got the later ballot.
+  The command holds a lock in its state directory, so this takes two copies of the administrator's directory.
+- **Fix:** After its Prepare, `settle` fails if b+1 members list a higher ETag than that of its choice. The next run has a new generation, and so a higher counter. Liars cannot block it.
+- **Test:** `TestConcurrentSettlementsKeepTheOrderOfETags` in internal/harness/simulation; mutation `settle-lowers-the-etag`.
+- **Cost:** None.
+- **Option that was not built:** A random number in the suspension would give it one owner. But two directories would then fork the map, which can stop the whole service.

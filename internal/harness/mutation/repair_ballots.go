@@ -63,6 +63,14 @@ var repairBallotMutations = []Mutation{
 		Old: "(isHigher) < g.Vouch", New: "(isHigher) <= g.GroupSize",
 	},
 	{
+		Name: "catch-up-reserves-nothing", File: "protocol/register/empty_ballot.go", Test: "TestWritersWithoutAQuorumDoNotStarveACatchUp",
+		Old: "if r.needsInactiveMembers() {", New: "if false {",
+	},
+	{
+		Name: "minority-reserves-a-record", File: "protocol/register/empty_ballot.go", Test: "TestAgentWithoutAWriteQuorumReservesNoRecord",
+		Old: " && r.reported.Len() >= quorumSize", New: "",
+	},
+	{
 		Name: "audit-ignores-deleted-registers", File: "coordinator/engine/evidence.go", Test: "TestDeletionOfARegisterProvesNoFalseCommit",
 		Old: "e.options.Store.Map().RegisterDeletionEpoch", New: "0",
 	},

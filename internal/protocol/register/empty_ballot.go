@@ -12,6 +12,9 @@ import (
 // maxBallotBackoffDoublings bounds the growth of the wait between a read's empty ballots.
 const maxBallotBackoffDoublings = 10
 
+// ReservationTime is how long a Prepare of a catch-up may keep clients from starting ballots. It covers the Store.
+const ReservationTime = 3 * time.Second
+
 // emptyBallot stores a version whose write-back was refused again, in a new ballot (docs/protocol.md, "Refused
 // write-backs"). Value, ETag and request table stay the same, so it needs no key. The read goes on meanwhile.
 //
@@ -91,13 +94,25 @@ func (b *emptyBallot) startPrepare() {
 	}
 	group := r.group
 	group.Sender = b
-	b.prepare = NewPrepare(r.record, PrepareOptions{
+	options := PrepareOptions{
 		Minimum: minimum, StoredBytes: r.refused.getPayloadBytes(), FailureCount: b.failureCount,
 		TicketID: minimum.Nonce, MinTurn: 2 * group.Plan.HedgeDelay,
-	})
+	}
+	if r.needsInactiveMembers() {
+		// No client can write until this read ends, but their attempts would keep preempting it on the active members.
+		options.TicketID = 0
+		options.MinTurn = ReservationTime
+	}
+	b.prepare = NewPrepare(r.record, options)
 	b.prepare.requireBase(base, r.catchUp)
 	b.prepareTags = map[uint32]uint32{}
 	b.prepare.Start(r.now, group)
+}
+
+// needsInactiveMembers reports whether a catch-up has reached a write quorum, but only with members that refuse clients.
+func (r *Read) needsInactiveMembers() bool {
+	quorumSize := r.thresholds.WriteQuorum
+	return r.catchUp != nil && r.reported.Len() >= quorumSize && r.findSources(wire.StateActive).Len() < quorumSize
 }
 
 // proposeVersion makes the refused version, in the promised ballot, the read's next write-back.

@@ -27,7 +27,9 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 
 // makePromise fills in reply, except for the payload, and returns the version whose payload request selects.
 // The promise and the page describe one instant, because the caller holds p.mutex.
-func (r *Replica) makePromise(p *partition, role pki.Role, request *wire.Request, decision turn, reply *wire.Reply) (selected storedVersion, status wire.Status) {
+func (r *Replica) makePromise(
+	now time.Duration, p *partition, role pki.Role, request *wire.Request, decision turn, reply *wire.Reply,
+) (selected storedVersion, status wire.Status) {
 	if !p.acceptor.HasFloor() {
 		return selected, wire.StatusNoFloor
 	}
@@ -36,6 +38,9 @@ func (r *Replica) makePromise(p *partition, role pki.Role, request *wire.Request
 		return selected, wire.StatusRecovering
 	}
 	committed := p.committed.getVersion(request.Record)
+	if !p.applyReservation(now, role, request, &committed.version) {
+		return selected, wire.StatusRecovering
+	}
 	pending := p.pending[request.Record]
 	record := acceptor.Record{ID: request.Record, CommittedBallot: committed.version.RecordBallot}
 	highestCounter, hasTable := surveyVersions(&committed.version, pending)
