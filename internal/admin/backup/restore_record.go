@@ -79,7 +79,7 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 			err = r.replaceVersion(ctx, current.Version, restored.AttachToSuccessor(record.Plaintext, current.Version), record.Requests...)
 		}
 	case !mayBePending || result.IsReplaced:
-	case r.Store == nil || !r.Store.Map().UsesBallots():
+	case !r.Records.UsesBallots():
 		return r.decideProposal(ctx, current, result.Difference, overwrite)
 	case !r.isDryRun:
 		err = r.fenceVersion(ctx, record.Key, current.Version)

@@ -94,12 +94,19 @@ type StateStore struct {
 	IsDryRun bool // an update changes only its copy of the state
 	// FencedPrefix, unless empty, begins the keys whose open proposals a dry run takes as completed.
 	FencedPrefix string
+	// FencesRecords makes a dry run decide the interrupted writes of each record that it reads. It needs ballots.
+	FencesRecords bool
 }
 
 // ReadState returns the results of DecodeState.
 func ReadState[T any, P StoredState[T]](ctx context.Context, store *StateStore, key string) (state T, encodedBytes int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, store.Options.GetTimeout())
 	defer cancel()
+	if store.FencesRecords {
+		if _, err := store.Records.FenceRecord(ctx, key); err != nil {
+			return state, 0, DescribeRecordError(key, err)
+		}
+	}
 	record, err := store.Records.Read(ctx, key)
 	if err == nil && store.FencedPrefix != "" && strings.HasPrefix(key, store.FencedPrefix) {
 		err = store.VisitOpenProposal(ctx, key, record.Version, func(proposed records.Record) error {

@@ -78,6 +78,9 @@ func (s StorePool) IsSlotUnused(ctx context.Context, key string, slot wire.Versi
 	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotUnused(ctx, key, slot) })
 }
 
+// UsesBallots implements RecordStore.
+func (s StorePool) UsesBallots() bool { return s[0].UsesBallots() }
+
 // FenceRecord implements RecordStore.
 func (s StorePool) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	return RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {

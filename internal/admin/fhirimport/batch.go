@@ -45,6 +45,7 @@ type listUpdate struct {
 	result                      merge.Result // its Record is nil also if it was too large to retain
 	needsWrite, isUndecryptable bool
 	isBlocked                   bool // see merge.Input
+	hasIntent                   bool // of any source; set only by findIntents
 }
 
 func (r *importRun) newListUpdate(list plan.List) *listUpdate {
@@ -73,6 +74,9 @@ func (b *batch) run(ctx context.Context) error {
 		if b.pass == passDepartures {
 			list.undoSteps = selectAdditions(list.undoSteps, b.undoneRun)
 		}
+	}
+	if err := b.findIntents(ctx); err != nil {
+		return err
 	}
 	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {
 		return err
@@ -152,12 +156,7 @@ func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 		err = b.mergeList(ctx, list, current)
 	}
 	if err == nil && b.options.IsDryRun && list.needsWrite {
-		err = b.VisitOpenProposal(ctx, list.Key, current.Version, func(proposed records.Record) error {
-			err := b.mergeList(ctx, list, proposed)
-			foreign := merge.ListForeignChanges(b.source.Name, list.Key, current.Plaintext, proposed.Plaintext)
-			list.result.EntryChanges = append(list.result.EntryChanges, foreign...)
-			return err
-		})
+		err = b.mergeInterruptedWrite(ctx, list, current)
 	}
 	if list.needsWrite && b.options.IsDryRun && bulk.IsStateKey(list.Key) {
 		b.dryRunMedications.Store(list.Key, list.result.Record.Value)

@@ -33,8 +33,11 @@ type modelPatient struct {
 	// hasPlaceholders means that the source often describes the patient without a name or birth date. It never gives
 	// the ID to another person, which nothing could detect.
 	hasPlaceholders bool
-	isDescribed     bool     // a finished import that was not undone has had the Patient of person
-	allergies       []string // the codes that the source has
+	// lacksResource means that no export has the Patient. Only the patient's own source can then tell it from others.
+	lacksResource bool
+	isRetired     bool     // exports and maps omit the patient
+	isDescribed   bool     // a finished import that was not undone has had the Patient of person
+	allergies     []string // the codes that the source has
 }
 
 type bindingSource struct {
@@ -101,7 +104,11 @@ func (m *bindingModel) createExport(source *bindingSource, isComplete bool) test
 	var lines []string
 	for id := range source.patients {
 		patient := &source.patients[id]
-		if !patient.isDescribed || m.random.IntN(3) == 0 || (isComplete && m.random.IntN(8) > 0) {
+		if patient.isRetired {
+			continue
+		}
+		isDue := !patient.isDescribed || m.random.IntN(3) == 0 || (isComplete && m.random.IntN(8) > 0)
+		if isDue && !patient.lacksResource {
 			isFull := (!patient.isDescribed && !patient.hasPlaceholders) || m.random.IntN(3) == 0
 			lines = append(lines, m.formatPatient(id, patient.person, isFull))
 		}
@@ -122,7 +129,9 @@ func (m *bindingModel) createExport(source *bindingSource, isComplete bool) test
 func (m *bindingModel) addCurrentMap(source *bindingSource, next testImport) testImport {
 	var rows []string
 	for id, chart := range source.charts {
-		rows = append(rows, fmt.Sprint(id, ",", chart))
+		if !source.patients[id].isRetired {
+			rows = append(rows, fmt.Sprint(id, ",", chart))
+		}
 	}
 	next.Concurrency = 1
 	return m.addPatientMap(next, rows...)
@@ -252,9 +261,21 @@ func (m *bindingModel) hasOtherData(source *bindingSource, patientName, chartID 
 func (m *bindingModel) reusePatientID(source *bindingSource) {
 	patient, person := &source.patients[m.random.IntN(patientsPerSource)], m.random.IntN(personCount)
 	hasPerson := func(other modelPatient) bool { return other.person == person }
-	if !patient.hasPlaceholders && !slices.ContainsFunc(source.patients[:], hasPerson) {
+	if !patient.hasPlaceholders && !patient.lacksResource && !slices.ContainsFunc(source.patients[:], hasPerson) {
 		*patient = modelPatient{person: person}
 	}
+}
+
+// retirePatient selects one patient or none that the source's exports omit. The other one may get its chart.
+func (m *bindingModel) retirePatient(source *bindingSource) {
+	retiredID := m.random.IntN(patientsPerSource + 1)
+	for id := range source.patients {
+		source.patients[id].isRetired = id == retiredID
+	}
+	if m.random.IntN(2) == 0 {
+		slices.Reverse(source.charts)
+	}
+	source.exports = nil // the map may lack their patients
 }
 
 // writePatientRecord is a client that erases a Patient record, or gives it any person.
@@ -299,20 +320,43 @@ func (m *bindingModel) restoreBackup(source *bindingSource) {
 	m.dropAbsentShards()
 }
 
-// checkCharts expects the imported entries of each chart to be about one person.
+// checkCharts expects the imported entries of each chart to be about one person. It compares those of a patient
+// with lacksResource only with the entries of the same source.
 func (m *bindingModel) checkCharts() {
 	for chart := range personChartCount {
-		var persons []string
-		for _, code := range slices.Concat(m.ListCodes(formatKey(chart)), m.ListCodes(formatListKey(chart, patientType))) {
-			if !strings.HasSuffix(code, "@client") && !slices.Contains(persons, getResourceName(code)) {
-				persons = append(persons, getResourceName(code))
+		persons := map[string]string{} // by source, and under "" for all sources
+		for _, key := range []string{formatKey(chart), formatListKey(chart, patientType)} {
+			for _, entry := range parseEntries(m.Memory.Records[key].Value) {
+				person := getResourceName(entry.GetCode())
+				for _, scope := range m.listScopes(entry) {
+					if previous, isFound := persons[scope]; isFound && previous != person {
+						m.t.Fatalf("chart %d has the allergies %v and the Patients %v, expected one person's",
+							chart, m.ListCodes(formatKey(chart)), m.ListCodes(formatListKey(chart, patientType)))
+					}
+					persons[scope] = person
+				}
 			}
 		}
-		if len(persons) > 1 {
-			m.t.Fatalf("chart %d has the allergies %v and the Patients %v, expected one person's",
-				chart, m.ListCodes(formatKey(chart)), m.ListCodes(formatListKey(chart, patientType)))
+	}
+}
+
+// listScopes returns the keys under which checkCharts compares entry.
+func (m *bindingModel) listScopes(entry clientEntry) []string {
+	if strings.HasSuffix(entry.GetCode(), "@client") {
+		return nil
+	}
+	isUnidentified := func(patient modelPatient) bool {
+		return patient.lacksResource && slices.Contains(patient.allergies, entry.GetCode())
+	}
+	for _, source := range m.sources {
+		if slices.ContainsFunc(source.patients[:], isUnidentified) {
+			return []string{source.name}
+		}
+		if strings.HasPrefix(entry.FullURL, fhir.FormatFullURL(source.name, "")) {
+			return []string{"", source.name}
 		}
 	}
+	return []string{""}
 }
 
 // runOrdinaryStep is an import, a repeated import, an undo, a backup or a restore.
@@ -381,6 +425,26 @@ func TestNoChartMixesTwoPersons(t *testing.T) {
 		}
 	})
 	checkStepCounts(t, counts, "kills", "undos", "restores", "replays", "confirmations", "unbindings", "stored allergies")
+}
+
+func TestNoSourceMixesItsPatientsWithoutResources(t *testing.T) {
+	t.Parallel()
+	counts := map[string]int{}
+	runSeeds(t, func(c *testCluster, random *rand.Rand) {
+		m := newBindingModel(c.t, random, true, counts)
+		for _, source := range m.sources {
+			source.patients[0].lacksResource = true
+		}
+		for range bindingStepCount {
+			source := m.sources[random.IntN(len(m.sources))]
+			if random.IntN(3) == 0 {
+				m.retirePatient(source)
+			}
+			m.runFaultyStep(source)
+			m.checkCharts()
+		}
+	})
+	checkStepCounts(t, counts, "kills", "undos", "restores", "replays", "confirmations", "unbindings")
 }
 
 func TestCorrectMapsNeedNoConfirmation(t *testing.T) {

@@ -133,3 +133,25 @@ func TestConcurrentBlindWritesSurviveImports(t *testing.T) {
 		c.CheckValue(patient, "edit")
 	}
 }
+
+func TestDryRunAfterAKilledImportAddsNoRecord(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	store, next := c.Records, c.newImport("north", formatAllergy("a", 0, "latex"))
+	dryRun := next
+	dryRun.IsDryRun = true
+	c.checkConflicts(dryRun)
+	c.Records = killedStore{store}
+	c.checkError(next, errKilled)
+	c.Records = store
+	expected := c.exportSummary()
+	c.checkConflicts(dryRun)
+	if actual := c.exportSummary(); actual.RecordCount != expected.RecordCount || actual.Checksum != expected.Checksum {
+		t.Errorf("the backup after the dry run has %+v, expected %+v", actual, expected)
+	}
+	if record, err := store.Read(t.Context(), formatKey(0)); err != nil || !record.Version.IsZero() {
+		t.Errorf("the list has version %v, error %v; expected none", record.Version, err)
+	}
+	c.checkConflicts(next)
+	c.CheckLists("latex")
+}

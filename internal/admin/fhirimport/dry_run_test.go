@@ -21,6 +21,8 @@ import (
 type proposingStore struct {
 	*bulktest.MemoryStore
 	isProposed bool // otherwise the killed write has only its promise
+	// usesBallots means that the proposal is on too few servers for any read, and that only the next ballot finds it.
+	usesBallots bool
 
 	proposalMutex       sync.Mutex
 	remainingWriteCount int
@@ -51,10 +53,21 @@ func (s *proposingStore) Update(ctx context.Context, key string, change func(rec
 func (s *proposingStore) ReadOpenProposal(_ context.Context, key string, current wire.Version) (records.Record, error) {
 	s.proposalMutex.Lock()
 	defer s.proposalMutex.Unlock()
-	if s.proposal.Key != key || s.proposalBase != current {
+	if s.usesBallots || s.proposal.Key != key || s.proposalBase != current {
 		return records.Record{}, nil
 	}
 	return s.proposal, nil
+}
+
+func (s *proposingStore) UsesBallots() bool { return s.usesBallots }
+
+func (s *proposingStore) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
+	s.proposalMutex.Lock()
+	defer s.proposalMutex.Unlock()
+	if s.proposal.Key == key {
+		_, _ = s.MemoryStore.Replace(ctx, s.proposalBase, s.proposal.Plaintext) // it fails once the proposal is decided
+	}
+	return s.MemoryStore.FenceRecord(ctx, key)
 }
 
 // readCodes returns the codes of the allergies of patients 0 and 1, by key and resource.
@@ -80,37 +93,33 @@ func (c *testCluster) checkDryRun(next testImport) {
 		requireNoError(c.t, err)
 		return actions, conflicts
 	}
-	before := c.readCodes()
+	beforeDryRun := c.readCodes()
 	predictedActions, predictedConflicts := runCommand(true)
+	beforeImport := beforeDryRun
+	if c.Records.UsesBallots() { // the dry run has completed the interrupted write
+		beforeImport = c.readCodes()
+	}
 	reportedActions, conflicts := runCommand(false)
-	actions := map[string]merge.Action{}
-	for name := range before {
-		actions[name] = merge.ActionRemove
+	if expected := compareEntries(beforeDryRun, c.readCodes()); !maps.Equal(predictedActions, expected) {
+		c.t.Fatalf("the dry run reported %v, expected %v", predictedActions, expected)
 	}
-	for name, code := range c.readCodes() {
-		switch before[name] {
-		case code:
-			delete(actions, name)
-		case "":
-			actions[name] = merge.ActionAdd
-		default:
-			actions[name] = merge.ActionUpdate
-		}
+	if expected := compareEntries(beforeImport, c.readCodes()); !maps.Equal(reportedActions, expected) {
+		c.t.Fatalf("the import reported %v, expected %v", reportedActions, expected)
 	}
-	if !maps.Equal(predictedActions, actions) || !maps.Equal(reportedActions, actions) || !slices.Equal(predictedConflicts, conflicts) {
-		c.t.Fatalf("the dry run reported %v and %v, and the import %v; expected %v and %v",
-			predictedActions, predictedConflicts, reportedActions, actions, conflicts)
+	if !slices.Equal(predictedConflicts, conflicts) {
+		c.t.Fatalf("the dry run reported %v, expected %v", predictedConflicts, conflicts)
 	}
 }
 
 func TestDryRunAfterAKilledImportIsExact(t *testing.T) {
 	t.Parallel()
-	for _, isProposed := range []bool{false, true} {
+	for _, kill := range []struct{ isProposed, usesBallots bool }{{false, false}, {true, false}, {true, true}} {
 		for _, nextLine := range []string{formatAllergy("z", 1, "unrelated"), formatAllergy("a", 0, "latex")} {
 			for writeCount, isKilled := 1, true; isKilled; writeCount++ {
 				c := newMemoryCluster(t)
 				c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")))
-				store := &proposingStore{MemoryStore: c.Memory, isProposed: isProposed, remainingWriteCount: writeCount}
+				store := &proposingStore{MemoryStore: c.Memory, isProposed: kill.isProposed, usesBallots: kill.usesBallots}
+				store.remainingWriteCount = writeCount
 				killed := c.newImport("north", formatAllergy("b", 0, "egg"), formatAllergy("c", 1, "dust")).markComplete()
 				c.Records, killed.Concurrency = store, 1
 				_, _, err := c.runImport(t.Context(), killed)
@@ -122,12 +131,18 @@ func TestDryRunAfterAKilledImportIsExact(t *testing.T) {
 }
 
 func TestDryRunListsAnotherSourcesPendingWrite(t *testing.T) {
+	for _, usesBallots := range []bool{false, true} {
+		t.Run(fmt.Sprint("ballots=", usesBallots), func(t *testing.T) { checkAnotherSourcesPendingWrite(t, usesBallots) })
+	}
+}
+
+func checkAnotherSourcesPendingWrite(t *testing.T, usesBallots bool) {
 	pendingCount := 0
 	for writeCount, isKilled := 1, true; isKilled; writeCount++ {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "latex")))
 		c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "rubber")))
-		store := &proposingStore{MemoryStore: c.Memory, isProposed: true, remainingWriteCount: writeCount}
+		store := &proposingStore{MemoryStore: c.Memory, isProposed: true, usesBallots: usesBallots, remainingWriteCount: writeCount}
 		c.Records = store
 		_, err := c.undoRun("south-2")
 		isKilled = errors.Is(err, errKilled)

@@ -51,6 +51,7 @@ type importRun struct {
 	bar               *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
+	unfinishedSources []string // see findUnfinishedSources
 	bindings          *bindingStage
 	unboundIDs        []string // the source's IDs of the patients whose bindings the command ends
 	undoneRun         int64    // the number of the run that the command undoes, or 0
@@ -156,6 +157,9 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 
 // beginImport supersedes the source's earlier commands, and returns the run without its number.
 func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
+	if err := r.findUnfinishedSources(ctx); err != nil {
+		return next, err
+	}
 	if err := r.registerSource(ctx, true); err != nil {
 		return next, err
 	}

@@ -170,7 +170,7 @@ func (r *importRun) reportResult(list *listUpdate) error {
 		return nil
 	}
 	outcome := bulk.OutcomeIdentical
-	if merged.IsChanged || r.vacatedKeys[list.Key] {
+	if merged.IsChanged || len(merged.EntryChanges) > 0 || r.vacatedKeys[list.Key] {
 		outcome = bulk.OutcomeStored
 	} else if merged.KeepsEdit || len(merged.Ledger.Conflicts) > 0 || list.isBlocked {
 		outcome = bulk.OutcomeEdited

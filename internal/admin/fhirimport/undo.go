@@ -37,6 +37,9 @@ func (c *Cluster) Undo(
 	}
 	r := c.newImportRun(newEmptyPlan(source, temporaryDirectory), options)
 	defer r.plan.Close()
+	if err := r.findUnfinishedSources(ctx); err != nil {
+		return r.result, err
+	}
 	sources, err := readSources(ctx, r.store, source)
 	if err != nil {
 		return r.result, err

@@ -102,6 +102,9 @@ func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []by
 	}
 }
 
+// UsesBallots returns false.
+func (s *MemoryStore) UsesBallots() bool { return false }
+
 // FenceRecord only returns the record's version, because no write of a MemoryStore stays unfinished.
 func (s *MemoryStore) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	record, err := s.Read(ctx, key)

@@ -107,14 +107,14 @@ func (c *Chart) checkApplicant(request Request) Objection {
 			(ownPerson == nil || (request.Person != nil && person.matchesOrEquals(*ownPerson)))
 	case request.Record.WasWritten:
 		isMatch = slices.ContainsFunc(listed, person.Matches)
-	case c.hasOtherPatient(request):
-		return OtherPatient
 	default:
-		return NoObjection
+		isMatch = true // the chart has never had a person
 	}
 	switch {
 	case c.hasStranger(person, listed, bound):
 		return OtherPerson
+	case isMatch && c.hasOtherPatient(request):
+		return OtherPatient
 	case isMatch:
 		return NoObjection
 	case slices.ContainsFunc(slices.Concat(bound, former), person.Contradicts):
@@ -177,13 +177,21 @@ func (c *Chart) hasStranger(person Person, listed, bound []Person) bool {
 	})
 }
 
-// hasOtherPatient reports whether the source has bound a patient that its patient map does not join with the applicant.
-func (c *Chart) hasOtherPatient(request Request) bool {
-	return slices.ContainsFunc(c.Members, func(member Member) bool {
-		isJoined := member.Patient == request.Patient ||
-			cmp.Or(member.SameAs, member.Patient) == cmp.Or(request.SameAs, request.Patient)
-		return member.Source == request.Source && !member.IsFormer && !isJoined
+// listOtherPatients returns the members of the applicant's source that may be other persons: the patient map does not
+// join them with the applicant, and the source's own descriptions do not match.
+func (c *Chart) listOtherPatients(request Request) []Member {
+	return slices.DeleteFunc(slices.Clone(c.Members), func(member Member) bool {
+		original := MemberID{Source: member.Source, Patient: cmp.Or(member.SameAs, member.Patient)}
+		isJoined := member.Patient == request.Patient || original.Patient == cmp.Or(request.SameAs, request.Patient)
+		person := c.findMember(original).Person
+		isMatch := person != nil && request.Person != nil && person.Matches(*request.Person)
+		return member.Source != request.Source || isJoined || isMatch
 	})
+}
+
+// hasOtherPatient reports whether one of listOtherPatients is bound.
+func (c *Chart) hasOtherPatient(request Request) bool {
+	return slices.ContainsFunc(c.listOtherPatients(request), func(member Member) bool { return !member.IsFormer })
 }
 
 // listPersons returns the persons of the members other than excluded and its duplicates.
@@ -262,6 +270,10 @@ func (c *Chart) admitMember(request Request, isConfirmed bool) {
 		SameAs:    request.SameAs,
 		Person:    cmp.Or(request.Person, previous.Person),
 		Tolerated: previous.Tolerated,
+	}
+	isFormer := func(other Member) bool { return other.IsFormer }
+	if !c.isBound(request.MemberID) && slices.ContainsFunc(c.listOtherPatients(request), isFormer) {
+		c.ReassignedAt = request.Now
 	}
 	if isConfirmed {
 		member.Person = request.Person

@@ -10,8 +10,8 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 )
 
-// Snapshot has the source's entries as a run first read them. Writing the record first completes an
-// interrupted write, if that was proposed, and the run reports the changes of both.
+// Snapshot has the source's entries as a run first read them. If a write with an unknown outcome then takes effect,
+// whether an interrupted run's or the run's own, the run's next merge also reports the changes of that write.
 type Snapshot struct {
 	writeID int64 // that the record reflected, or 0
 	digests map[fhir.Name]fhir.Digest
@@ -36,6 +36,22 @@ func (m *merger) getSnapshot() *Snapshot {
 		snapshot.digests[name] = getDigest(m.findEntry(newRemoval(name)))
 	}
 	return snapshot
+}
+
+// addRewritesToSnapshot extends Result.Snapshot by the entries that this merge changes.
+func (m *merger) addRewritesToSnapshot(writeID int64) {
+	if len(m.rewrites) == 0 {
+		return
+	}
+	snapshot := &Snapshot{writeID, make(map[fhir.Name]fhir.Digest, len(m.rewrites))}
+	for name, rewrite := range m.rewrites {
+		snapshot.digests[name] = rewrite.original
+	}
+	if earlier := m.result.Snapshot; earlier != nil {
+		snapshot.writeID = earlier.writeID
+		maps.Copy(snapshot.digests, earlier.digests)
+	}
+	m.result.Snapshot = snapshot
 }
 
 // listEntryChanges returns the differences between the entries that the run first read and the merged ones.

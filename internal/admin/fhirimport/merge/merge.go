@@ -107,7 +107,7 @@ type Result struct {
 	Ledger          Ledger
 	Record          *envelope.Plaintext // without Key and Writer; nil if the record needs no write
 	EntryChanges    []EntryChange
-	Snapshot        *Snapshot // nil unless the Ledger had an Intent
+	Snapshot        *Snapshot // nil unless the Ledger had an Intent or an entry changes
 	IsChanged       bool      // Record has a new value, and not only a new provenance
 	KeepsEdit       bool      // a client's edit or deletion of a resource of the source stays
 	IsAheadOfLedger bool      // so Ledger must be stored even without rows, for a run with ConfirmsLedger
@@ -167,6 +167,7 @@ func ApplyChanges(input Input) Result {
 		return skipList(input, DetailNotBundle)
 	}
 	m.entries = newEntryIndex(m.bundle)
+	readWriteID := m.provenance.GetMark(m.Name)
 	m.bases = m.recoverBases()
 	recoveredBases := maps.Clone(m.bases)
 	m.inspectEntries()
@@ -182,6 +183,7 @@ func ApplyChanges(input Input) Result {
 		return skipList(input, DetailTooLarge)
 	}
 	m.result.EntryChanges = m.listEntryChanges()
+	m.addRewritesToSnapshot(readWriteID)
 	return m.result
 }
 

@@ -1,0 +1,71 @@
+package fhirimport
+
+import (
+	"context"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file keeps a dry run exact after an interrupted command. With ballots, no read can predict whether the next write
+// completes a value that has reached too few servers. So the dry run decides such a write with an empty ballot.
+
+// findUnfinishedSources sets r.unfinishedSources to the sources whose writes may still take effect. If there are any,
+// it makes r.store fence what it reads. It does nothing unless this is a dry run in a cluster with ballots.
+func (r *importRun) findUnfinishedSources(ctx context.Context) error {
+	if !r.options.IsDryRun || !r.Records.UsesBallots() {
+		return nil
+	}
+	r.store.FencesRecords = true
+	sources, _, err := bulk.ReadState[registry](ctx, r.store, registryKey)
+	if err != nil {
+		return err
+	}
+	for _, source := range sources.Sources {
+		state, _, err := bulk.ReadState[sourceState](ctx, r.store, formatSourceKey(source.Name))
+		if err != nil {
+			return err
+		}
+		if state.IsUnfinished {
+			r.unfinishedSources = append(r.unfinishedSources, source.Name)
+		}
+	}
+	r.store.FencesRecords = len(r.unfinishedSources) > 0
+	return nil
+}
+
+// findIntents sets hasIntent of the lists to which one of b.unfinishedSources may have sent a write.
+func (b *batch) findIntents(ctx context.Context) error {
+	for _, source := range b.unfinishedSources {
+		shard, _, err := bulk.ReadState[ledgerShard](ctx, b.store, formatShardKey(source, b.shard))
+		if err != nil {
+			return err
+		}
+		for _, list := range b.lists {
+			list.hasIntent = list.hasIntent || len(shard.Ledgers[list.Key].Intents) > 0
+		}
+	}
+	return nil
+}
+
+// mergeInterruptedWrite repeats a dry run's merge if the list's next write finds another value than current.
+func (b *batch) mergeInterruptedWrite(ctx context.Context, list *listUpdate, current records.Record) error {
+	mergeInto := func(written records.Record) error {
+		err := b.mergeList(ctx, list, written)
+		foreign := merge.ListForeignChanges(b.source.Name, list.Key, current.Plaintext, written.Plaintext)
+		list.result.EntryChanges = append(list.result.EntryChanges, foreign...)
+		return err
+	}
+	if !list.hasIntent {
+		return b.VisitOpenProposal(ctx, list.Key, current.Version, mergeInto)
+	}
+	if fenced, err := b.Records.FenceRecord(ctx, list.Key); err != nil || fenced == current.Version {
+		return err
+	}
+	written, err := b.Records.Read(ctx, list.Key)
+	if err != nil {
+		return err
+	}
+	return mergeInto(written)
+}
