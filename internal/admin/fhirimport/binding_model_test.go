@@ -239,7 +239,7 @@ func (m *bindingModel) hasOtherData(source *bindingSource, patientName, chartID 
 			if !slices.Contains(binding.ListHeldCharts(), chartID) {
 				continue
 			}
-			if other != source || patientName == fmt.Sprint("Patient/", id) {
+			if other != source || other.patients[id].isRetired || patientName == fmt.Sprint("Patient/", id) {
 				return true
 			}
 			isHeld = true
