@@ -21,9 +21,9 @@ var (
 	// ErrNotFound means that the vote says that the record is absent or deleted.
 	// An outage or a wrong secret never causes it.
 	ErrNotFound = records.ErrNotFound
-	// ErrIncomplete means that the record is a list which lacks resources that an import could not store.
-	// A program may show its entries only together with a warning.
-	ErrIncomplete = sentinel.New("the list lacks resources that an import could not store")
+	// ErrIncomplete means that the record is a list which lacks resources that an import could not store,
+	// or that ListChart could not read some keys. A program may show the result only together with a warning.
+	ErrIncomplete = records.ErrIncomplete
 	// ErrUnavailable means that no decision was reached in time, and that a write had no effect.
 	// The error names the servers that failed, and why.
 	ErrUnavailable = register.ErrUnavailable
@@ -32,6 +32,9 @@ var (
 	// ErrConflict means that the record was not at the expected version, or that a patch does not apply.
 	// The write had no effect, and never will.
 	ErrConflict = conditional.ErrConflict
+	// ErrVersionLost means that a watched record's version is below one that the watch has seen. Either
+	// that version is of another record or cluster, or a recovery from lost disks has lost it.
+	ErrVersionLost = records.ErrVersionLost
 	// ErrInvalidVersion means that a text is not the result of Version.String.
 	ErrInvalidVersion = sentinel.New("invalid version")
 	// ErrInvalidPatch means that a patch is not a JSON Patch within the limits, or changes an array element that it has not tested.

@@ -70,6 +70,9 @@ func newRootCommand() *cobra.Command {
 
 		newDeleteCommand(),
 
+		newListCommand(),
+		newWatchCommand(),
+
 		newInspectCommand(),
 	})
 	addCommandGroup(root, "Daemons", []*cobra.Command{

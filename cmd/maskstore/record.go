@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -142,12 +143,16 @@ func requireKey(maxCount int) cobra.PositionalArgs {
 
 // runWithClient opens a client, and calls operation with the deadline of --timeout.
 func runWithClient(command *cobra.Command, operation func(context.Context, *maskstore.Client) error) error {
+	return runWithClientTimeout(command, getTimeout(command), operation)
+}
+
+func runWithClientTimeout(command *cobra.Command, timeout time.Duration, operation func(context.Context, *maskstore.Client) error) error {
 	config, err := loadConfig(command, maskstore.LoadConfig)
 	if err != nil {
 		return err
 	}
 	config.Logger = newWarningLogger(command)
-	ctx, cancel := newTimeoutContext(command)
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	client, err := maskstore.Open(ctx, config)
 	if err != nil {

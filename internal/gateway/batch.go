@@ -46,10 +46,13 @@ type batchResult struct {
 	IsIncomplete bool `json:"incomplete,omitempty"` // replaces incompleteHeader
 }
 
-// batch is the state of one batch read.
+// batch is the state of the concurrent reads of one request.
 type batch struct {
-	handler  *handler
-	call     *call
+	handler         *handler
+	call            *call
+	operation       string // operationList omits the values
+	maxWindowLength int
+
 	deadline time.Time
 	// failure, once set, is the result of the keys whose reads have not started.
 	failure atomic.Pointer[problem]
@@ -61,7 +64,11 @@ type batchRead struct {
 	batch           *batch
 	earlierReserved <-chan struct{} // closed once no earlier read of the batch will wait for memory
 	markReserved    func()          // closes the next read's earlierReserved
-	result          chan batchResult
+
+	key     string
+	done    chan struct{} // closed once record and failure are set
+	record  readResult
+	failure *problem
 }
 
 // tryReserve refuses every large value, so that reserve can keep the order of the keys.
@@ -91,27 +98,37 @@ func (h *handler) serveBatchRead(c *call) *problem {
 	if refusal != nil {
 		return refusal
 	}
-	windowMemory := c.memory.NewReservation()
-	defer windowMemory.Release()
-	windowLength := extendWindow(windowMemory, len(keys))
-	b := &batch{handler: h, call: c, deadline: time.Now().Add(h.timeout)}
-	// The loop below waits on one more read than the channel holds.
-	window := make(chan *batchRead, windowLength-1)
-	go b.startReads(keys, window)
-
 	c.response.Header().Set("Content-Type", "application/json")
-	output, prefix := bufio.NewWriterSize(c, batchBufferBytes), `{"records":[`
-	for read := range window {
+	output := bufio.NewWriterSize(c, batchBufferBytes)
+	prefix := `{"records":[`
+	b := &batch{handler: h, call: c, operation: operationGet, maxWindowLength: batchWindow}
+	b.readKeys(keys, func(key string, record readResult, failure *problem) error {
 		_, _ = output.WriteString(prefix)
-		if writeBatchResult(output, <-read.result) != nil {
-			b.failure.Store(problemRequestTimeout.withDetail("the caller has disconnected"))
-		}
-		read.reservation.Release()
 		prefix = ","
-	}
+		return writeBatchResult(output, newBatchResult(key, record, failure))
+	})
 	_, _ = output.WriteString("]}\n")
 	_ = output.Flush()
 	return nil
+}
+
+// readKeys passes the results to deliver in the order of keys. The caller has reserved estimateBatch.
+func (b *batch) readKeys(keys []string, deliver func(key string, record readResult, failure *problem) error) {
+	b.call.isBatch = true
+	b.deadline = time.Now().Add(b.handler.timeout)
+	windowMemory := b.call.memory.NewReservation()
+	defer windowMemory.Release()
+	// The loop below waits on one more read than the channel holds.
+	window := make(chan *batchRead, extendWindow(windowMemory, min(len(keys), b.maxWindowLength))-1)
+	go b.startReads(keys, window)
+	for read := range window {
+		<-read.done
+		if deliver(read.key, read.record, read.failure) != nil {
+			b.failure.Store(problemRequestTimeout.withDetail("the caller has disconnected"))
+		}
+		read.record = readResult{} // The read's goroutine may outlive its reservation.
+		read.reservation.Release()
+	}
 }
 
 func (b *batch) startReads(keys []string, window chan<- *batchRead) {
@@ -121,7 +138,7 @@ func (b *batch) startReads(keys []string, window chan<- *batchRead) {
 	for _, key := range keys {
 		read := &batchRead{
 			estimatedMemory: b.call.newOperationMemory(estimateRead),
-			batch:           b, earlierReserved: earlierReserved, result: make(chan batchResult, 1),
+			batch:           b, earlierReserved: earlierReserved, key: key, done: make(chan struct{}),
 		}
 		reserved := make(chan struct{})
 		read.markReserved = sync.OnceFunc(func() {
@@ -129,34 +146,36 @@ func (b *batch) startReads(keys []string, window chan<- *batchRead) {
 			close(reserved)
 		})
 		window <- read
-		go b.readKey(key, read)
+		go b.readKey(read)
 		earlierReserved = reserved
 	}
 }
 
-func (b *batch) readKey(key string, read *batchRead) {
-	defer read.markReserved()
-	var record readResult
-	failure := b.failure.Load()
-	if failure == nil {
-		record, failure = b.handler.readRecord(b.call, key, read)
+func (b *batch) readKey(r *batchRead) {
+	defer r.markReserved()
+	defer close(r.done)
+	if r.failure = b.failure.Load(); r.failure != nil {
+		return
 	}
+	r.record, r.failure = b.handler.runRead(b.call, read{operation: b.operation, key: r.key, omitsValue: b.operation == operationList}, r)
+	// A batch of large values may outlast the timeout, but an outage must not cost one timeout for each window.
+	if r.failure != nil && r.failure.Status == http.StatusServiceUnavailable && !time.Now().Before(b.deadline) {
+		b.failure.Store(r.failure)
+	}
+}
+
+func newBatchResult(key string, record readResult, failure *problem) batchResult {
 	if failure == nil {
-		read.result <- batchResult{
+		return batchResult{
 			Key: key, Status: http.StatusOK, Value: record.Value, Version: record.Version.String(), Writer: record.Writer,
 			IsIncomplete: record.isIncomplete,
 		}
-		return
-	}
-	// A batch of large values may outlast the timeout, but an outage must not cost one timeout for each window.
-	if failure.Status == http.StatusServiceUnavailable && !time.Now().Before(b.deadline) {
-		b.failure.Store(failure)
 	}
 	result := batchResult{Key: key, Status: failure.Status, Code: failure.Code, Detail: failure.Detail}
 	if failure.Status == http.StatusNotFound {
 		result.Version = AbsencePrefix + record.Version.String()
 	}
-	read.result <- result
+	return result
 }
 
 // writeBatchResult encodes the key and the value separately, because encoding/json would buffer all of each.
@@ -202,8 +221,8 @@ func estimateBatch(bodyBytes, keyCount int) limits.Amount {
 }
 
 // extendWindow returns how many reads a batch may run at a time. It tries to fill memory for those beyond minBatchWindow.
-func extendWindow(memory *limits.Reservation, keyCount int) int {
-	addedCount := min(keyCount, batchWindow) - minBatchWindow
+func extendWindow(memory *limits.Reservation, maxWindowLength int) int {
+	addedCount := maxWindowLength - minBatchWindow
 	if addedCount > 0 && memory.TryReserve(limits.Amount{Class: limits.BatchWindow, Bytes: addedCount * maxSmallReadBytes}) {
 		return minBatchWindow + addedCount
 	}

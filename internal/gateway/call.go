@@ -23,6 +23,7 @@ type call struct {
 	requestID  string // of a write
 
 	memory        *limits.Request
+	isBatch       bool          // its reads run concurrently
 	queueDuration time.Duration // of its waits for memory so far
 }
 

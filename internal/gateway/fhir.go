@@ -102,19 +102,14 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName) (failure *problem
 	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
 	memory := c.newOperationMemory(estimateRead)
 	defer memory.reservation.Release()
-	var record maskstore.Record
-	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
-		record, err = h.store.Get(ctx, key, limit)
+	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
+		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, func(records.Metadata) bool { return true })
+		if err == nil && !metadata.IsIncomplete && (!metadata.Exists || !fhirapi.HasEntries(value)) {
+			return fhirapi.NewUnknownPatientError(name)
+		}
 		return err
 	}
-	err := h.runOperation(c, operationExists, name.Key(), memory, 0, callStore)
-	switch {
-	case errors.Is(err, maskstore.ErrIncomplete):
-		err = nil
-	case errors.Is(err, maskstore.ErrNotFound), err == nil && !fhirapi.HasEntries(record.Value):
-		err = fhirapi.NewUnknownPatientError(name)
-	}
-	failure = convertError(err)
+	failure = convertError(h.runOperation(c, operationExists, name.Key(), memory, 0, callStore))
 	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, failure)) != nil {
 		return newAuditProblem()
 	}

@@ -36,7 +36,8 @@ const testToken = "0123456789abcdef0123"
 type memoryStore struct {
 	intercept func(ctx context.Context, key string) error
 	// beforeWrite, unless nil, runs under mutex before a write compares the version.
-	beforeWrite func()
+	beforeWrite    func()
+	valueReadCount atomic.Int64
 
 	mutex   sync.Mutex
 	counter uint64
@@ -46,10 +47,20 @@ type memoryStore struct {
 func (*memoryStore) UsesBallots() bool { return true }
 
 func (s *memoryStore) begin(ctx context.Context, key string) error {
-	if err := maskstore.ValidateKey(key); err != nil || s.intercept == nil {
+	s.mutex.Lock()
+	intercept := s.intercept
+	s.mutex.Unlock()
+	if err := maskstore.ValidateKey(key); err != nil || intercept == nil {
 		return err
 	}
-	return s.intercept(ctx, key)
+	return intercept(ctx, key)
+}
+
+// setInterceptor sets intercept while requests are in progress.
+func (s *memoryStore) setInterceptor(intercept func(ctx context.Context, key string) error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.intercept = intercept
 }
 
 func (s *memoryStore) Get(ctx context.Context, key string, limit *records.MemoryLimit) (maskstore.Record, error) {
@@ -68,6 +79,29 @@ func (s *memoryStore) Get(ctx context.Context, key string, limit *records.Memory
 		}
 	}
 	return record, nil
+}
+
+func (s *memoryStore) ReadIfNeeded(
+	ctx context.Context, key string, limit *records.MemoryLimit, needsValue func(records.Metadata) bool,
+) (records.Metadata, []byte, error) {
+	record, err := s.Get(ctx, key, limit)
+	metadata := records.Metadata{
+		Version: record.Version, Exists: !errors.Is(err, maskstore.ErrNotFound), IsIncomplete: errors.Is(err, maskstore.ErrIncomplete),
+		Writer: record.Writer, ValueBytes: len(record.Value),
+	}
+	if err != nil && metadata.Exists && !metadata.IsIncomplete {
+		return records.Metadata{}, nil, err
+	}
+	if !needsValue(metadata) {
+		return metadata, nil, nil
+	}
+	s.valueReadCount.Add(1)
+	return metadata, record.Value, nil
+}
+
+func (s *memoryStore) ReadVersion(ctx context.Context, key string, _ *records.MemoryLimit) (maskstore.Version, error) {
+	metadata, _, err := s.ReadIfNeeded(ctx, key, nil, records.NeedsNoValue)
+	return metadata.Version, err
 }
 
 // Write stores a patch itself as the value, and refuses every patch with a test. It ignores the request ID.

@@ -6,8 +6,10 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/audit"
@@ -28,6 +30,10 @@ type handler struct {
 	memory      *limits.Memory
 	connections *connectionlimit.Limit
 	writeQueues writeQueues
+
+	watchCount    atomic.Int32
+	untilShutdown context.Context // ends the waits of watches
+	beginShutdown context.CancelFunc
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -41,6 +41,15 @@ func estimateRead(currentBytes int) limits.Amount {
 	return limits.Amount{Class: limits.LargeRead, Bytes: currentBytes}
 }
 
+// estimateWatch keeps the reads of watches, which can all stall or see a change at once, from taking the memory of other small operations.
+func estimateWatch(currentBytes int) limits.Amount {
+	amount := estimateRead(currentBytes)
+	if amount.Class == limits.SmallOperation {
+		amount.Class = limits.Watch
+	}
+	return amount
+}
+
 // estimateReplacement is for a PUT or a DELETE.
 func estimateReplacement(currentBytes, writtenBytes int) limits.Amount {
 	amount := estimateRead(currentBytes)
@@ -97,7 +106,7 @@ func (c *call) reserveMemory(reservation *limits.Reservation, amount limits.Amou
 
 	startedAt := time.Now()
 	err := reservation.Reserve(ctx, amount)
-	if c.request.URL.Path != batchReadPath { // Each read of a batch has a limit of its own.
+	if !c.isBatch { // Each read of a batch has a limit of its own.
 		c.queueDuration += time.Since(startedAt)
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -39,7 +40,7 @@ func newMetrics(registry prometheus.Registerer, auditLog *audit.Log, memory *lim
 	}
 	// A series must exist at zero, or an alert on its increase misses the first event.
 	for _, operation := range []string{
-		operationGet, operationPut, operationPatch, operationDelete,
+		operationGet, operationList, operationWatch, operationPut, operationPatch, operationDelete,
 		operationPut + conditionalSuffix, operationPatch + conditionalSuffix, operationDelete + conditionalSuffix,
 	} {
 		m.durations.WithLabelValues(operation)
@@ -51,6 +52,12 @@ func newMetrics(registry prometheus.Registerer, auditLog *audit.Log, memory *lim
 	m.refusals.WithLabelValues(problemForbidden.Code)
 	m.refusals.WithLabelValues(problemOverloaded.Code)
 	return m
+}
+
+func newWatchGauge(watchCount *atomic.Int32) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "maskstore_gateway_watches", Help: "Requests that wait for a change of a record.",
+	}, func() float64 { return float64(watchCount.Load()) })
 }
 
 func registerMemoryGauges(factory promauto.Factory, memory *limits.Memory) {

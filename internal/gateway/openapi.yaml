@@ -268,6 +268,68 @@ paths:
         - $ref: "#/components/parameters/SearchParameters"
         - $ref: "#/components/parameters/AllowIncompleteList"
       responses: *searchResponses
+  /v1/charts/{id}:
+    get:
+      operationId: listChart
+      summary: List a patient's records
+      description: |
+        Lists the records Patient/{id}/TYPE for every FHIR R4 resource type that can have a patient. The token must be
+        allowed to read all of those keys. The listing is never empty, and is not a snapshot.
+      parameters:
+        - name: id
+          in: path
+          required: true
+          description: The patient's ID, without a slash.
+          schema: {type: string, minLength: 1}
+          example: "1042"
+      responses:
+        "200":
+          description: At least one record. Check the property complete.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Chart"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/watch/{key}:
+    get:
+      operationId: watchRecord
+      summary: Wait for a change of a record
+      description: Responds like a read once the record's version differs from that in If-None-Match, which it checks every 2 s.
+      parameters:
+        - name: key
+          in: path
+          required: true
+          description: 1 to 512 bytes of UTF-8, percent-encoded.
+          schema: {type: string, minLength: 1, maxLength: 512}
+        - name: If-None-Match
+          in: header
+          description: The last ETag that the caller has, which may be that of a 404. Without it, the request does not wait.
+          schema: {type: string, minLength: 1}
+        - name: Prefer
+          in: header
+          description: wait=SECONDS sets the longest wait. It is 25 s by default, and at most 120 s.
+          schema: {type: string}
+          example: wait=60
+        - name: Maskstore-Allow-Incomplete
+          in: header
+          description: If true, an incomplete list is returned with the status 200 instead of 409.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: The new value, with the headers of a read.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "304": {$ref: "#/components/responses/NotModified"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/WatchConflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPIDocument
@@ -343,6 +405,9 @@ components:
         ETag: {$ref: "#/components/headers/ETag"}
     IncompleteList:
       description: The record is a list that lacks resources which an import could not store.
+      content: *problem
+    WatchConflict:
+      description: The record is an incomplete list, or its version is below that in If-None-Match (version_lost).
       content: *problem
     PatchConflict:
       description: A test fails, a path is missing, or the value is not JSON. The patch had no effect, and never will.
@@ -425,6 +490,7 @@ components:
         - request_timeout
         - incomplete_list
         - patch_conflict
+        - version_lost
         - precondition_failed
         - value_too_large
         - unsupported_encoding
@@ -451,6 +517,26 @@ components:
         code: {$ref: "#/components/schemas/Code"}
         title: {type: string}
         detail: {type: string, description: For people. Its wording may change.}
+    Chart:
+      type: object
+      required: [complete, records]
+      properties:
+        complete: {type: boolean, description: False if some keys could not be read. Those are in gaps.}
+        records:
+          type: array
+          minItems: 1
+          items:
+            type: object
+            required: [key, version, writer, size]
+            properties:
+              key: {type: string}
+              version: {type: string, description: The ETag without its quotes.}
+              writer: {type: string}
+              size: {type: integer, description: The length of the value in bytes.}
+              incomplete: {type: boolean, description: True if the list lacks resources that an import could not store.}
+        gaps:
+          type: array
+          items: {$ref: "#/components/schemas/BatchResult"}
     BatchResult:
       type: object
       required: [key, status]

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"pickett.example/maskstore"
@@ -18,6 +17,8 @@ import (
 const (
 	operationGet    = "get"
 	operationExists = "exists" // discloses only whether the record exists
+	operationList   = "list"
+	operationWatch  = "watch"
 	operationPut    = "put"
 	operationPatch  = "patch"
 	operationDelete = "delete"
@@ -25,7 +26,9 @@ const (
 	conditionalSuffix = "_if"
 )
 
-func isRead(operation string) bool { return operation == operationGet || operation == operationExists }
+func isRead(operation string) bool {
+	return operation == operationGet || operation == operationExists || operation == operationList || operation == operationWatch
+}
 
 // operationMemory obtains the memory of one operation on the cluster, for a record whose value has currentBytes.
 type operationMemory interface {
@@ -104,51 +107,6 @@ func runWatched(reservation *limits.Reservation, timeout time.Duration, limit *r
 		return fmt.Errorf("the gateway ended the stalled operation early, because others needed its memory: %w", err)
 	}
 	return err
-}
-
-// readResult is a record as the gateway may disclose it.
-type readResult struct {
-	maskstore.Record
-	isIncomplete bool // the caller has allowed an incomplete list, and the response must say that this is one
-}
-
-// readRecord reads one record, and evaluates the call's conditions on it. It discloses nothing, not even absence,
-// unless the audit entry was written. Afterwards memory is reserved only for a value above maxSmallReadBytes.
-func (h *handler) readRecord(c *call, key string, memory operationMemory) (record readResult, failure *problem) {
-	entry := h.newAuditEntry(c, operationGet, key)
-	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
-	if h.auditLog.CheckBlocked() != nil {
-		return readResult{}, newAuditProblem()
-	}
-	err := h.runOperation(c, operationGet, key, memory, 0, func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
-		record.Record, err = h.store.Get(ctx, key, limit)
-		return err
-	})
-	if errors.Is(err, maskstore.ErrIncomplete) {
-		if strings.EqualFold(c.request.Header.Get(allowIncompleteHeader), "true") {
-			record.isIncomplete = true
-			err = nil
-		} else {
-			record.Value = nil
-		}
-	}
-	failure = convertError(err)
-	if failure == nil { // A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
-		if failure = c.conditions.evaluate(record.Version, true, problemNotModified); failure != nil {
-			record.Value = nil
-		}
-	}
-	// The value stays reserved while it waits for the audit log, so that a blocked log stops further reads.
-	reservation := memory.getReservation()
-	reservation.Shrink(len(record.Value))
-	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, record.Version, failure)) != nil {
-		record = readResult{}
-		failure = newAuditProblem()
-	}
-	if len(record.Value) <= maxSmallReadBytes || reservation.Amount().Class == limits.SmallOperation {
-		reservation.Release()
-	}
-	return record, failure
 }
 
 func (h *handler) observeOperation(entry audit.Entry, startedAt time.Time, failure *problem) {

@@ -34,6 +34,7 @@ var (
 	problemRequestTimeout       = newProblem(http.StatusRequestTimeout, "request_timeout")
 	problemIncompleteList       = newProblem(http.StatusConflict, "incomplete_list")
 	problemPatchConflict        = newProblem(http.StatusConflict, "patch_conflict")
+	problemVersionLost          = newProblem(http.StatusConflict, "version_lost")
 	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
 	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
@@ -75,6 +76,8 @@ func convertError(err error) *problem {
 		kind = problemNotFound
 	case errors.Is(err, maskstore.ErrIncomplete):
 		kind = problemIncompleteList
+	case errors.Is(err, maskstore.ErrVersionLost):
+		kind = problemVersionLost
 	case errors.Is(err, records.ErrConditionFalse):
 		kind = problemPreconditionFailed
 	case errors.Is(err, maskstore.ErrConflict):

@@ -17,9 +17,14 @@ const (
 )
 
 func (h *handler) serveGet(c *call, key string) *problem {
-	memory := c.newOperationMemory(estimateRead)
+	h.serveRead(c, read{operation: operationGet, key: key, omitsValue: c.request.Method == http.MethodHead}, estimateRead)
+	return nil
+}
+
+func (h *handler) serveRead(c *call, r read, estimate memoryEstimate) {
+	memory := c.newOperationMemory(estimate)
 	defer memory.reservation.Release()
-	record, failure := h.readRecord(c, key, memory)
+	record, failure := h.runRead(c, r, memory)
 	if memory.reservation.Amount().Bytes == 0 {
 		c.chargeBytes(len(record.Value))
 	}
@@ -31,7 +36,7 @@ func (h *handler) serveGet(c *call, key string) *problem {
 	switch {
 	case failure == nil:
 		header.Set("Content-Type", "application/octet-stream")
-		header.Set("Content-Length", strconv.Itoa(len(record.Value)))
+		header.Set("Content-Length", strconv.Itoa(record.valueBytes))
 		header.Set("ETag", formatETag(record.Version))
 		header.Set(writerHeader, record.Writer)
 		_, _ = c.Write(record.Value)
@@ -44,7 +49,6 @@ func (h *handler) serveGet(c *call, key string) *problem {
 	default:
 		writeProblem(c.response, failure)
 	}
-	return nil
 }
 
 func (h *handler) servePut(c *call, key string) *problem {

@@ -11,6 +11,8 @@ import (
 
 const (
 	recordsPrefix = "/v1/records/"
+	chartsPrefix  = "/v1/charts/"
+	watchPrefix   = "/v1/watch/"
 	batchReadPath = "/v1/batch-read"
 	fhirPrefix    = "/fhir/"
 	openAPIPath   = "/v1/openapi.yaml"
@@ -37,6 +39,8 @@ var routes = []route{
 	},
 	{batchReadPath, []string{http.MethodPost}, func(h *handler, c *call, _ string) *problem { return h.serveBatchRead(c) }},
 	{fhirPrefix + "{path}", []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut}, (*handler).serveFHIR},
+	{chartsPrefix + "{id}", []string{http.MethodGet}, (*handler).serveChart},
+	{watchPrefix + "{key}", []string{http.MethodGet}, (*handler).serveWatch},
 	{openAPIPath, []string{http.MethodGet, http.MethodHead}, (*handler).serveOpenAPIDocument},
 }
 

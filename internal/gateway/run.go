@@ -57,7 +57,7 @@ func Run(ctx context.Context, file config.Gateway, options Options) error {
 func Serve(ctx context.Context, client *maskstore.Client, file config.Gateway, options Options) (err error) {
 	registry := monitor.NewRegistry("gateway", func() time.Time { return client.Stats().CertificateExpiry })
 	registry.MustRegister(statsCollector(client.Stats))
-	h, err := openHandler(file, options, clientStore{records.GetStore(client)}, registry)
+	h, err := openHandler(file, options, records.GetStore(client), registry)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	registry.MustRegister(tokenCollector{tokens})
 	connections := newConnectionLimit()
 	memory := limits.NewMemory(limits.ComputeTotalBytes(options.HeapBytes), func() int { return getConnectionBytes(connections) })
-	return &handler{
+	h := &handler{
 		store:       store,
 		getRecordID: keyring.GetRecordID,
 		tokens:      tokens,
@@ -116,7 +116,10 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		memory:      memory,
 		connections: connections,
 		writeQueues: writeQueues{queues: map[writeQueueKey]*writeQueue{}},
-	}, nil
+	}
+	h.untilShutdown, h.beginShutdown = context.WithCancel(context.Background())
+	registry.MustRegister(newWatchGauge(&h.watchCount))
+	return h, nil
 }
 
 func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
@@ -135,6 +138,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
 		DisableGeneralOptionsHandler: true, // It would answer without a token.
 	}
 	defer server.Close()
+	server.RegisterOnShutdown(h.beginShutdown)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(metered) }()
 	select {

@@ -66,7 +66,8 @@ type routeCase struct {
 	listTargets     func(pattern, key string) []string // none if the route cannot name the key
 	formatBody      func(key string) string            // nil for no body
 	contentType     string
-	checksPatient   bool // the route may ask whether the key's chart has a Patient
+	checksPatient   bool     // the route may ask whether the key's chart has a Patient
+	headers         []string // further names and values
 }
 
 // listEncodings returns the paths that name key: with plain slashes, with encoded ones, and with every byte encoded.
@@ -83,6 +84,8 @@ func listEncodings(pattern, key string) (paths []string) {
 var routeCases = []routeCase{
 	{pattern: recordsPrefix + "{key}", method: http.MethodGet, listTargets: listEncodings},
 	{pattern: recordsPrefix + "{key}", method: http.MethodHead, listTargets: listEncodings},
+	{pattern: watchPrefix + "{key}", method: http.MethodGet, listTargets: listEncodings},
+	{pattern: watchPrefix + "{key}", method: http.MethodGet, listTargets: listEncodings, headers: []string{"If-None-Match", `"0-0-0000000000000001"`}},
 	{pattern: recordsPrefix + "{key}", method: http.MethodDelete, isWrite: true, listTargets: listEncodings},
 	{
 		pattern: recordsPrefix + "{key}", method: http.MethodPut, isWrite: true, listTargets: listEncodings,
@@ -108,12 +111,13 @@ func TestNoRouteExceedsAScope(t *testing.T) {
 	for _, r := range routes {
 		for _, method := range r.methods {
 			hasCase := slices.ContainsFunc(routeCases, func(c routeCase) bool { return c.pattern == r.pattern && c.method == method })
-			if !hasCase && r.pattern != openAPIPath {
+			if !hasCase && r.pattern != openAPIPath && r.pattern != chartsPrefix+"{id}" {
 				t.Errorf("routeCases has no case for %s %s", method, r.pattern)
 			}
 		}
 	}
 	for _, scope := range scopeCases {
+		t.Run(fmt.Sprint(scope.rules, "charts"), func(t *testing.T) { checkChartsWithScope(t, scope) })
 		for _, route := range routeCases {
 			t.Run(fmt.Sprint(scope.rules, route.method, route.pattern), func(t *testing.T) { checkRouteWithScope(t, route, scope) })
 		}
@@ -166,6 +170,32 @@ func checkRouteWithScope(t *testing.T, route routeCase, scope scopeCase) {
 	}
 }
 
+// checkChartsWithScope relies on scopeCases: each that allows both tested lists of a patient allows all of that patient's lists.
+func checkChartsWithScope(t *testing.T, scope scopeCase) {
+	f := newFixture(t)
+	f.replaceAuditSync(func() error { return nil })
+	authorization := f.addToken("scoped", time.Time{}, scope.rules...)
+	for _, patientID := range []string{"7", "70", "7%2F70"} {
+		prefix := "Patient/" + patientID + "/"
+		isAllowed := slices.Contains(scope.readableKeys, "**") ||
+			(slices.Contains(scope.readableKeys, prefix+"MedicationRequest") && slices.Contains(scope.readableKeys, prefix+"AllergyIntolerance"))
+		for _, target := range listEncodings(chartsPrefix+"{key}", patientID) {
+			entryCount := len(f.readAuditLog())
+			response, accessedKeys := f.sendAndListAccesses(routeCase{method: http.MethodGet}, target, "", authorization)
+			if isAllowed {
+				if response.Code != http.StatusOK || slices.ContainsFunc(accessedKeys, func(key string) bool { return !strings.HasPrefix(key, prefix) }) {
+					t.Errorf("%s got %d and read %q, expected 200 and only keys under %s", target, response.Code, accessedKeys, prefix)
+				}
+				continue
+			}
+			requireProblem(t, response, http.StatusForbidden, "forbidden")
+			if entries := f.readAuditLog()[entryCount:]; len(accessedKeys) > 0 || len(entries) != 1 || !strings.HasSuffix(entries[0], ",forbidden") {
+				t.Errorf("%s read %q and audited %q, expected no read and one refusal", target, accessedKeys, entries)
+			}
+		}
+	}
+}
+
 // sendAndListAccesses gives every key secretValue, sends one request, and returns the keys with which it called the store.
 func (f *fixture) sendAndListAccesses(route routeCase, target, key, authorization string) (*httptest.ResponseRecorder, []string) {
 	f.store.intercept = nil
@@ -185,7 +215,8 @@ func (f *fixture) sendAndListAccesses(route routeCase, target, key, authorizatio
 	if route.formatBody != nil {
 		body = route.formatBody(key)
 	}
-	response := f.send(route.method, target, strings.NewReader(body), "Authorization", authorization, "Content-Type", route.contentType)
+	headers := append([]string{"Authorization", authorization, "Content-Type", route.contentType}, route.headers...)
+	response := f.send(route.method, target, strings.NewReader(body), headers...)
 	return response, accessedKeys
 }
 

@@ -120,6 +120,9 @@ func checkWrongSecrets(t *testing.T, cli commandLine, cluster *devcluster.Cluste
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(filepath.Join(cluster.Directory, "wrong-secrets.toml"), content, 0o600))
 		requireSubstrings(t, wrong.requireExit(1, "get", "secret").stderr, expectedText)
+		if secrets == otherValueKey {
+			checkUndecryptableRecordsAreGaps(t, cluster, "wrong-secrets.toml")
+		}
 	}
 }
 

@@ -4,23 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/repair"
 )
-
-// maxUnavailableCount is the number of unavailable records above which an export assumes an outage, and fails.
-const maxUnavailableCount = 1000
 
 // ExportResult describes a finished export.
 type ExportResult struct {
@@ -36,14 +27,8 @@ type ExportResult struct {
 func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Options) (ExportResult, error) {
 	var result ExportResult
 	startedAt := time.Now().UTC()
-	if c.Identity.Role != pki.RoleAdmin {
-		return result, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.Identity.Role, pki.RoleAdmin)
-	}
-	clusterMap, err := c.learnCurrentMap(ctx, options)
+	clusterMap, err := c.PrepareFullScan(ctx, options)
 	if err != nil {
-		return result, err
-	}
-	if err := c.checkSuspensionSince(clusterMap.Epoch); err != nil {
 		return result, err
 	}
 	listIdleSources := c.Ledgers.WatchSources(ctx, options)
@@ -52,47 +37,19 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Opt
 	if err != nil {
 		return result, err
 	}
-	var mutex sync.Mutex // guards writer, result and unavailableCount
-	unavailableCount := 0
-	var estimate bulk.SizeEstimate
-	exportRecord := func(ctx context.Context, ids []wire.RecordID) error {
-		record, err := c.ReadRegisters(ctx, ids, options.GetTimeout())
-		estimate.AddSample(len(record.Value))
-		mutex.Lock()
-		defer mutex.Unlock()
-		switch {
-		case errors.Is(err, records.ErrUndecryptable):
-			result.UndecryptableErr = cmp.Or(result.UndecryptableErr, err)
-		case err != nil:
-			if unavailableCount++; unavailableCount > maxUnavailableCount || ctx.Err() != nil {
-				return err
-			}
-			result.UnavailableErr = cmp.Or(result.UnavailableErr, err)
-		case record.Key == "":
-			return nil // a faulty server listed it, or its only write did not complete
+	err = c.RunFullScan(ctx, clusterMap, options, func(record bulk.Record, readErr error) error {
+		if errors.Is(readErr, records.ErrUndecryptable) {
+			result.UndecryptableErr = cmp.Or(result.UndecryptableErr, readErr)
+		} else {
+			result.UnavailableErr = cmp.Or(result.UnavailableErr, readErr)
 		}
 		result.addRecord(record)
 		return writer.WriteRecord(record)
-	}
-	err = bulk.RunTasks(ctx, options, func(ctx context.Context, submit bulk.SubmitFunc) error {
-		return c.VisitRecordIDs(ctx, options, func(ids []wire.RecordID) error {
-			return submit(bulk.Task{ValueBytes: estimate.GetBytes(), Run: func(context.Context) error { return exportRecord(ctx, ids) }})
-		})
 	})
-	if err := cmp.Or(c.checkSuspensionSince(clusterMap.Epoch), err); err != nil {
+	if err != nil {
 		return result, err
 	}
 	slices.Sort(result.OmittedRecordIDs)
 	err = writer.Finish(listIdleSources()...)
 	return result, cmp.Or(context.Cause(ctx), err)
-}
-
-// learnCurrentMap lists one partition, which servers refuse under an old map. Unlike a read, that needs no record to be available.
-func (c *Cluster) learnCurrentMap(ctx context.Context, options bulk.Options) (*cluster.Map, error) {
-	lister := repair.NewLister(ctx, c.Coordinator, c.Store)
-	defer lister.Close()
-	if _, err := lister.ListPartition(0, options.GetTimeout()); err != nil {
-		return nil, fmt.Errorf("list partition 0: %w", err)
-	}
-	return c.Store.Map(), nil
 }

@@ -12,7 +12,6 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -91,14 +90,6 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts bulk.Counts, last
 	hasWholeVersions := b.Summary.Epoch != 0
 	if count := counts.SkippedEdited + counts.SkippedImported; count > 0 && (!hasWholeVersions || !hasComparableVersions(b.Summary.Header, clusterMap)) {
 		return fmt.Errorf("%d records keep a value that may be older than the backup's; --dry-run lists them, and --overwrite replaces them", count)
-	}
-	return nil
-}
-
-// checkSuspensionSince keeps an export from passing off what a recovery has left as a complete backup.
-func (c *Cluster) checkSuspensionSince(epoch uint64) error {
-	if state := &c.Store.Map().Recovery; state.CountSuspendedPartitions() > 0 || state.ResumedEpoch > epoch {
-		return fmt.Errorf("%w: partitions were suspended during the export: %w", register.ErrUnavailable, cluster.ErrAwaitsRestore)
 	}
 	return nil
 }

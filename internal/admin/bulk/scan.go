@@ -102,7 +102,7 @@ func countRelatedIDs(ids []wire.RecordID) int {
 // with its ID and those of its auxiliary registers.
 func (c *Cluster) VisitRecordIDs(ctx context.Context, options Options, visit func([]wire.RecordID) error) error {
 	partitionCount := c.Coordinator.Map().PartitionCount
-	bar := progress.NewBar(options.Progress, "exporting", int64(partitionCount), "partitions")
+	bar := progress.NewBar(options.Progress, "scanning", int64(partitionCount), "partitions")
 	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(listConcurrency)

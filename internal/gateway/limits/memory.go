@@ -25,6 +25,7 @@ const (
 	Upload                      // a large request body
 	Batch                       // the keys of a batch, and the small results of a few concurrent reads
 	BatchWindow                 // the small results of further concurrent reads; nothing waits for it
+	Watch                       // a read of a watch, unless it transfers a large value
 	ClassCount
 )
 
@@ -38,6 +39,7 @@ var classes = [ClassCount]struct {
 	Upload:         {"upload", 8 << 20},
 	Batch:          {"batch", 12 << 20},
 	BatchWindow:    {"batch_window", 4 << 20},
+	Watch:          {"watch", 8 << 20}, // 64 reads
 }
 
 func (c Class) String() string { return classes[c].name }

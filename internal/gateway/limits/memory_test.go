@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const testTotalBytes = 200 << 20
+const testTotalBytes = 208 << 20
 
 func tryReserve(m *Memory, class Class, byteCount int) bool {
 	return m.NewRequest().NewReservation().TryReserve(Amount{Class: class, Bytes: byteCount})

@@ -81,7 +81,7 @@ func (r *run) restoreQuorum() (restored, silent serverSet) {
 func (r *run) startProbes() {
 	client := r.addClient()
 	for _, record := range r.records {
-		read, write := client.newRead(record, register.ReadOptions{}), client.newWrite(record, 0)
+		read, write := client.newRead(record, register.ReadOptions{OmitsValue: r.omitsValues}), client.newWrite(record, 0)
 		read.onDone = func() { write.startRecorded(0) }
 		if r.hasConditionalWrites {
 			read.onDone = func() { r.startUpdateProbe(write) }
@@ -89,7 +89,7 @@ func (r *run) startProbes() {
 		r.operations = append(r.operations, read.startRecorded(0), write)
 	}
 	for _, record := range r.inventedRecords {
-		r.operations = append(r.operations, client.newRead(record, register.ReadOptions{}).start(0))
+		r.operations = append(r.operations, client.newRead(record, register.ReadOptions{OmitsValue: r.omitsValues}).start(0))
 	}
 }
 

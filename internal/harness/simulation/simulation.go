@@ -39,6 +39,8 @@ type Options struct {
 	HasLargeChanges bool
 	// HasSmallTables gives request tables so small a capacity that most seeds exceed it, and repeats more requests.
 	HasSmallTables bool
+	// OmitsValues makes the reads of the workload and of the progress check request only the version, as a watch does.
+	OmitsValues bool
 	// Trace, if set, receives one line for each message, fault and operation.
 	Trace io.Writer
 }
@@ -104,6 +106,7 @@ type simulation struct {
 	hasLargeChanges   bool
 	hasPatches        bool
 	tableCapacity     requesttable.Capacity // zero for the default
+	omitsValues       bool
 	queues            queueSettings
 	trace             io.Writer
 
@@ -179,6 +182,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 	}
 	s.hasLargeChanges = options.HasLargeChanges
 	s.hasPatches = options.HasPatches || seed%patchSeedInterval == patchSeedInterval-1
+	s.omitsValues = options.OmitsValues
 	s.transport, s.hostsByCertificate = options.Transport, map[string]*host{}
 	if options.HasSmallTables {
 		s.tableCapacity = s.drawSmallCapacity()

@@ -2,13 +2,13 @@ package fhir
 
 import (
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/rawjson"
 )
 
@@ -46,30 +46,18 @@ var typesWithRequiredSubject = []string{
 	"RelatedPerson", "RiskAssessment", "ServiceRequest", "VisionPrescription",
 }
 
-// otherPatientTypes are the remaining types of R4 that can have a patient.
-var otherPatientTypes = []string{
-	"Account", "Basic", "CareTeam", "Composition", "Consent", "Contract", "DetectedIssue", "Device", "DiagnosticReport",
-	"DocumentManifest", "DocumentReference", "Encounter", "GuidanceResponse", "List", "MeasureReport", "Media",
-	"MedicationDispense", "MolecularSequence", "Observation", "Patient", "QuestionnaireResponse", "RequestGroup",
-	"ResearchSubject", "Specimen", "SupplyDelivery", "Task",
-}
-
 // MayHavePatient reports whether another version of a resource without a patient can be in a patient's list.
 func MayHavePatient(resourceType string) bool {
-	return participantPaths[resourceType] != nil || slices.Contains(typesWithRequiredSubject, resourceType) ||
-		slices.Contains(otherPatientTypes, resourceType)
+	_, isFound := slices.BinarySearch(chart.ResourceTypes, resourceType)
+	return isFound
 }
 
 // ListPatientTypes returns the sorted types for which MayHavePatient is true.
-func ListPatientTypes() []string {
-	types := slices.AppendSeq(slices.Concat(typesWithRequiredSubject, otherPatientTypes), maps.Keys(participantPaths))
-	slices.Sort(types)
-	return types
-}
+func ListPatientTypes() []string { return slices.Clone(chart.ResourceTypes) }
 
 // FormatListKey returns the key of the record that has the patient's resources of resourceType.
 func FormatListKey(patientID, resourceType string) string {
-	return patientType + "/" + patientID + "/" + resourceType
+	return chart.FormatKey(patientID, resourceType)
 }
 
 // MayBeListed reports whether a patient's list can have a resource of resourceType.

@@ -1,0 +1,92 @@
+// Package chart lists the records in which import stores one patient's resources. Servers see no keys, so
+// a listing reads the key of every resource type. docs/listing.md describes the result for callers.
+package chart
+
+import (
+	"fmt"
+	"path"
+	"strings"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// FormatKey returns the key of the record that has the patient's resources of resourceType.
+func FormatKey(patientID, resourceType string) string {
+	return "Patient/" + patientID + "/" + resourceType
+}
+
+// ListKeys returns the keys that a patient's chart can have, in ascending order. An error wraps records.ErrInvalidKey.
+func ListKeys(patientID string) ([]string, error) {
+	if patientID == "" || strings.Contains(patientID, "/") {
+		return nil, fmt.Errorf("%w: the patient ID is empty or has a slash; for Patient/7, expected 7", records.ErrInvalidKey)
+	}
+	keys := make([]string, len(ResourceTypes))
+	for index, resourceType := range ResourceTypes {
+		keys[index] = FormatKey(patientID, resourceType)
+		if err := records.ValidateKey(keys[index]); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// Chart is the listing of one patient's records.
+type Chart struct {
+	Records []ListedRecord // those that exist, in the order of their keys
+	Gaps    []Gap          // the keys that could not be read, and so may or may not exist
+}
+
+// ListedRecord describes a record without its value.
+type ListedRecord struct {
+	Key          string
+	Version      wire.Version
+	Writer       string // the ID in the writer's certificate
+	ValueBytes   int
+	IsIncomplete bool // the record is a list that lacks resources which an import could not store
+}
+
+// Gap is a key whose read has failed with Err.
+type Gap struct {
+	Key string
+	Err error
+}
+
+// Builder collects the reads of a chart's keys.
+type Builder struct{ chart Chart }
+
+// AddRead adds the outcome of the read of key.
+func (b *Builder) AddRead(key string, metadata records.Metadata, err error) {
+	switch {
+	case err != nil:
+		b.chart.Gaps = append(b.chart.Gaps, Gap{key, err})
+	case metadata.Exists || metadata.IsIncomplete:
+		b.chart.Records = append(b.chart.Records, ListedRecord{
+			Key: key, Version: metadata.Version, Writer: metadata.Writer,
+			ValueBytes: metadata.ValueBytes, IsIncomplete: metadata.IsIncomplete,
+		})
+	}
+}
+
+// BuildChart returns no error only if the chart has a record and no gap. If it has both, the error
+// matches records.ErrIncomplete. Without a record, the error is that of the first gap, or else records.ErrNotFound.
+func (b *Builder) BuildChart() (Chart, error) {
+	switch hasRecord, hasGap := len(b.chart.Records) > 0, len(b.chart.Gaps) > 0; {
+	case hasRecord && hasGap:
+		return b.chart, newGapError(b.chart.Gaps)
+	case hasRecord:
+		return b.chart, nil
+	case hasGap:
+		return Chart{}, b.chart.Gaps[0].Err
+	}
+	return Chart{}, fmt.Errorf("%w: the patient has no record of any resource type", records.ErrNotFound)
+}
+
+// newGapError names only the resource types, because no error of the client contains a key.
+func newGapError(gaps []Gap) error {
+	var resourceTypes []string
+	for _, gap := range gaps {
+		resourceTypes = append(resourceTypes, path.Base(gap.Key))
+	}
+	return records.NewIncompleteListingError(strings.Join(resourceTypes, ", "), gaps[0].Err)
+}

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/records"
+)
+
+// chartResponse is the body of GET /v1/charts/{id}.
+type chartResponse struct {
+	IsComplete bool           `json:"complete"`
+	Records    []listedRecord `json:"records"`
+	Gaps       []batchResult  `json:"gaps,omitempty"`
+}
+
+type listedRecord struct {
+	Key          string `json:"key"`
+	Version      string `json:"version"`
+	Writer       string `json:"writer"`
+	ValueBytes   int    `json:"size"`
+	IsIncomplete bool   `json:"incomplete,omitempty"`
+}
+
+// serveChart requires a scope that covers every key of the chart. A listing of only the allowed keys would look like the whole chart.
+func (h *handler) serveChart(c *call, patientID string) *problem {
+	memory := c.memory.NewReservation()
+	defer memory.Release()
+	if refusal := c.reserveMemory(memory, estimateBatch(0, len(chart.ResourceTypes))); refusal != nil {
+		return refusal
+	}
+	keys, err := chart.ListKeys(patientID)
+	if err != nil {
+		return convertError(err)
+	}
+	for _, key := range keys {
+		if refusal := h.authorizeKey(c, operationList, key); refusal != nil {
+			return refusal
+		}
+	}
+	var builder chart.Builder
+	b := &batch{handler: h, call: c, operation: operationList, maxWindowLength: len(keys)}
+	b.readKeys(keys, func(key string, record readResult, failure *problem) error {
+		if failure == nil {
+			builder.AddRead(key, records.Metadata{
+				Version: record.Version, Exists: true, IsIncomplete: record.isIncomplete, Writer: record.Writer, ValueBytes: record.valueBytes,
+			}, nil)
+		} else if failure.Code != problemNotFound.Code {
+			builder.AddRead(key, records.Metadata{}, failure)
+		}
+		return nil
+	})
+	listing, err := builder.BuildChart()
+	if err != nil && !errors.Is(err, records.ErrIncomplete) {
+		writeProblem(c.response, convertError(err))
+		return nil
+	}
+	c.response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(c).Encode(newChartResponse(listing)) // fails only if the caller has disconnected
+	return nil
+}
+
+func newChartResponse(listing chart.Chart) chartResponse {
+	response := chartResponse{IsComplete: len(listing.Gaps) == 0}
+	for _, record := range listing.Records {
+		response.Records = append(response.Records, listedRecord{
+			Key: record.Key, Version: record.Version.String(), Writer: record.Writer,
+			ValueBytes: record.ValueBytes, IsIncomplete: record.IsIncomplete,
+		})
+	}
+	for _, gap := range listing.Gaps {
+		response.Gaps = append(response.Gaps, newBatchResult(gap.Key, readResult{}, convertError(gap.Err)))
+	}
+	return response
+}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway/limits"
+	"pickett.example/maskstore/internal/records"
+)
+
+// read is the read of one record.
+type read struct {
+	operation, key string
+	omitsValue     bool
+}
+
+// readResult is a record as the gateway may disclose it.
+type readResult struct {
+	maskstore.Record
+	valueBytes   int  // also if Value is omitted
+	isIncomplete bool // the caller has allowed an incomplete list, and the response must say that this is one
+}
+
+// readRecord is runRead with the value.
+func (h *handler) readRecord(c *call, key string, memory operationMemory) (readResult, *problem) {
+	return h.runRead(c, read{operation: operationGet, key: key}, memory)
+}
+
+// runRead reads one record, and evaluates the call's conditions on it. It discloses nothing, not even absence,
+// unless the audit entry was written. Afterwards memory is reserved only for a value above maxSmallReadBytes.
+func (h *handler) runRead(c *call, r read, memory operationMemory) (record readResult, failure *problem) {
+	entry := h.newAuditEntry(c, r.operation, r.key)
+	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
+	if h.auditLog.CheckBlocked() != nil {
+		return readResult{}, newAuditProblem()
+	}
+	needsValue := func(metadata records.Metadata) bool { return !r.omitsValue && c.checkReadResult(r, metadata) == nil }
+	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
+		metadata, value, err := h.store.ReadIfNeeded(ctx, r.key, limit, needsValue)
+		if err != nil {
+			return err
+		}
+		record.Version = metadata.Version
+		if failure := c.checkReadResult(r, metadata); failure != nil {
+			return failure
+		}
+		record.Writer = metadata.Writer
+		record.valueBytes = metadata.ValueBytes
+		record.isIncomplete = metadata.IsIncomplete
+		if !r.omitsValue {
+			record.Value = value
+		}
+		return nil
+	}
+	failure = convertError(h.runOperation(c, r.operation, r.key, memory, 0, callStore))
+	// The value stays reserved while it waits for the audit log, so that a blocked log stops further reads.
+	reservation := memory.getReservation()
+	reservation.Shrink(len(record.Value))
+	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, record.Version, failure)) != nil {
+		record = readResult{}
+		failure = newAuditProblem()
+	}
+	if len(record.Value) <= maxSmallReadBytes || reservation.Amount().Class == limits.SmallOperation {
+		reservation.Release()
+	}
+	return record, failure
+}
+
+// checkReadResult returns the response for a version that r cannot return. A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
+func (c *call) checkReadResult(r read, metadata records.Metadata) *problem {
+	allowsIncomplete := r.operation == operationList || strings.EqualFold(c.request.Header.Get(allowIncompleteHeader), "true")
+	switch {
+	case metadata.IsIncomplete && !allowsIncomplete:
+		return convertError(maskstore.ErrIncomplete)
+	case !metadata.IsIncomplete && !metadata.Exists:
+		return convertError(maskstore.ErrNotFound)
+	}
+	return c.conditions.evaluate(metadata.Version, true, problemNotModified)
+}

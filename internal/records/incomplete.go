@@ -1,0 +1,21 @@
+package records
+
+import (
+	"fmt"
+
+	"pickett.example/maskstore/internal/sentinel"
+)
+
+// ErrIncomplete is maskstore.ErrIncomplete.
+var ErrIncomplete = sentinel.New("the list lacks resources that an import could not store")
+
+type incompleteListingError string
+
+func (e incompleteListingError) Error() string { return string(e) }
+
+func (incompleteListingError) Unwrap() error { return ErrIncomplete }
+
+// NewIncompleteListingError returns an error that matches only ErrIncomplete. omitted describes the records whose reads have failed.
+func NewIncompleteListingError(omitted string, cause error) error {
+	return incompleteListingError(fmt.Sprintf("the listing is incomplete: cannot read %s: %v", omitted, cause))
+}

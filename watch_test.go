@@ -1,0 +1,100 @@
+package maskstore_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore"
+)
+
+func startWatch(t *testing.T, client *maskstore.Client, key string, after maskstore.Version) func() (maskstore.Record, error, bool) {
+	next, stop := iter.Pull2(client.Watch(t.Context(), key, after))
+	t.Cleanup(stop)
+	return next
+}
+
+func testWatchYieldsTheLatestState(t *testing.T, config maskstore.Config) {
+	client, key := openClient(t, config), t.Name()
+	next := startWatch(t, client, key, maskstore.Version{})
+	absent, err, _ := next()
+	checkError(t, err, maskstore.ErrNotFound)
+
+	// A creation and a deletion between two reads leave another absence.
+	must(client.Put(t.Context(), key, []byte("skipped")))
+	deletion := must(client.Delete(t.Context(), key))
+	if record, err, _ := next(); !errors.Is(err, maskstore.ErrNotFound) || record.Version != deletion {
+		t.Errorf("Watch yielded %v and %v, expected the deletion %v", record.Version, err, deletion)
+	}
+	creation := must(client.PutIf(t.Context(), key, deletion, []byte("value")))
+	for _, after := range []maskstore.Version{absent.Version, must(maskstore.ParseVersion(deletion.String()))} {
+		if record, err, _ := startWatch(t, client, key, after)(); err != nil || record.Version != creation || string(record.Value) != "value" {
+			t.Errorf("Watch after %v yielded %+v and %v, expected the version %v", after, record, err, creation)
+		}
+	}
+}
+
+func testWatchEndsAfterAPermanentError(t *testing.T, config maskstore.Config) {
+	client, key := openClient(t, config), t.Name()
+	checkOnlyResult := func(key string, after maskstore.Version, expected error) {
+		t.Helper()
+		next := startWatch(t, client, key, after)
+		_, err, _ := next()
+		checkError(t, err, expected)
+		if _, err, hasResult := next(); hasResult {
+			t.Errorf("Watch yielded %v after %v, expected its end", err, expected)
+		}
+	}
+	current := must(client.Put(t.Context(), key, []byte("value")))
+	checkOnlyResult(key, maskstore.Version{Counter: current.Counter + 1}, maskstore.ErrVersionLost)
+	checkOnlyResult("", current, maskstore.ErrInvalidKey)
+	must(0, client.Close())
+	checkOnlyResult(key, current, maskstore.ErrUnavailable)
+}
+
+// countingDialer counts the bytes that its connections receive.
+type countingDialer struct{ receivedBytes atomic.Int64 }
+
+type countingConnection struct {
+	net.Conn
+	dialer *countingDialer
+}
+
+func (d *countingDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	return countingConnection{connection, d}, err
+}
+
+func (c countingConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.dialer.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func testUnchangedValueIsNotTransferred(t *testing.T, config maskstore.Config) {
+	dialer := new(countingDialer)
+	config.Dialer = dialer.DialContext
+	client := openClient(t, config)
+	must(0, client.WaitUntilConnected(t.Context()))
+	const key, valueBytes = "Patient/unchanged/Observation", 400_000
+	version := must(client.Put(t.Context(), key, make([]byte, valueBytes)))
+	expected := fmt.Sprint(must(client.ListChart(t.Context(), "unchanged")))
+
+	dialer.receivedBytes.Store(0)
+	if actual := fmt.Sprint(must(client.ListChart(t.Context(), "unchanged"))); actual != expected {
+		t.Errorf("the second listing is %s, expected %s", actual, expected)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	for record, err := range client.Watch(ctx, key, must(maskstore.ParseVersion(version.String()))) {
+		t.Errorf("an idle Watch yielded %v and %v", record.Version, err)
+	}
+	if receivedBytes := dialer.receivedBytes.Load(); receivedBytes >= valueBytes {
+		t.Errorf("the client received %d bytes, expected less than one value", receivedBytes)
+	}
+}
