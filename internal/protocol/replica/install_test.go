@@ -38,6 +38,16 @@ func TestOnlyAnAdministratorCanReplaceAValueWithAnEarlierOne(t *testing.T) {
 	f.requireStatus(pki.RoleAdmin, toInstall(replayed), wire.StatusOK)
 }
 
+// A server that lied during a recovery keeps the dropped version, and stays complete.
+func TestCatchUpReplacesADroppedVersionWithAHigherETag(t *testing.T) {
+	f := startBallotFixture(t)
+	f.completeWrite(newEditStore(newBallot(1, 1), 5))
+	f.reopen()
+	later := newEditStore(newBallot(2, 2), 1)
+	f.requireStatus(pki.RoleRepair, toInstall(later), wire.StatusOK)
+	requireEqual(t, "committed version", f.sendRead(pki.RoleRepair, testRecord).Committed, later.Version)
+}
+
 func TestReplacedStoreIsVerifiedAndNotKept(t *testing.T) {
 	f := startBallotFixture(t)
 	store := newPlainStore(wire.RecordBallot{}, 1)
