@@ -36,6 +36,9 @@ func (s *script) newProposer(expected wire.Version) *pausableCall {
 	client.clockOffset = time.Hour
 	p := s.addPauses(client.newConditionalCall(s.record, &expected))
 	p.start(0)
+	if s.usesBallots() {
+		return p.runUntilStep(stepPrepare)
+	}
 	return p.runUntilStep(stepReadRecord)
 }
 
@@ -64,6 +67,15 @@ func (p *pausableCall) runUntilStep(next step) *pausableCall {
 	p.resume(next)
 	p.script.waitUntil(p.host.name+" is about to "+string(next), func() bool { return p.isPaused })
 	return p
+}
+
+// runUntilProposal pauses the call before it first sends its value.
+func (p *pausableCall) runUntilProposal() *pausableCall {
+	p.script.t.Helper()
+	if p.script.usesBallots() {
+		return p.runUntilStep(stepStore)
+	}
+	return p.runUntilStep(stepAccept)
 }
 
 func (p *pausableCall) requireResult(expected error) wire.Version {

@@ -114,7 +114,7 @@ func TestPartialWriteIsNotReturnedBeforeItIsStable(t *testing.T) {
 	read := s.startRead(reader)
 	s.requireNever(fmt.Sprintf("a read returned while %v was neither stable nor excluded and %v was committed", v2, v1), read.hasSucceeded)
 	isFull = false
-	s.require(s.waitForResult(read) == v2, "the read returned %v, expected %v", read.version, v2)
+	s.require(s.waitForResult(read).ETag() == v2.ETag(), "the read returned %v, expected %v", read.version, v2)
 	s.requireRecovery(v2)
 }
 
@@ -157,7 +157,7 @@ func TestAcknowledgementFromBeforeALostDiskDoesNotCompleteAWrite(t *testing.T) {
 			s.dropStores(s.lagging...)
 			delay := s.interruptLink(holdMessage, link{to: []*server{seventh}, kinds: []wire.Kind{wire.KindStore}})
 			// The agent sees only servers that lack v2, so the catch-up rightly ends with v1.
-			s.interruptLink(dropMessage, link{from: agent, to: s.holders[1:4]})
+			s.hideRecords(agent, s.holders[1:4]...)
 			write := s.startWrite(s.addClient())
 			s.runFor(quorum.AckWindow / 10)
 			loseDisk(lost)

@@ -56,9 +56,13 @@ func TestLaterRecoveryPrefersNoDroppedVersionToASurvivingWrite(t *testing.T) {
 		wipeDisks(s.servers[:10-survivorCount]...)
 		restoreSnapshots(s.servers[:3]...)
 		s.removeManifests(s.servers[:3]...)
+		expectedCount := 1
+		if s.usesBallots() && survivorCount >= s.thresholds.Vouch {
+			expectedCount = 0 // The surviving write has the higher term.
+		}
 		for range 2 {
 			summary := s.recoverWithoutResuming()
-			s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
+			s.require(summary.UndecidedCount == expectedCount, "%d records are undecided, expected %d", summary.UndecidedCount, expectedCount)
 		}
 		s.resumePartitions()
 		s.settleWithVersion(latest)

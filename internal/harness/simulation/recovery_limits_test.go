@@ -121,7 +121,11 @@ func TestSuspendedMapRefusesAnActivateWithoutAFence(t *testing.T) {
 }
 
 func (s *script) storeAndCommit(target *server, w write) {
-	target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: w.version, Value: w.value})
+	upload := wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: w.version, Value: w.value}
+	if s.usesBallots() {
+		upload.Kind = wire.KindInstall
+	}
+	target.callDirectly(pki.RoleRepair, upload)
 	target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: w.version})
 	s.require(target.replica.Sync(s.now) == nil, "%s cannot store %v", target.ID, w.version)
 }

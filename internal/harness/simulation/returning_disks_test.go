@@ -156,7 +156,11 @@ func TestCommandsReviveNoDroppedVersionOfIncompleteMembers(t *testing.T) {
 			s.removeManifests(returned...)
 			s.recoverWithoutResuming()
 			s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
-			s.require(!s.isServing(returned...)(), "a member answers clients with the dropped version")
+			for _, member := range returned {
+				// The recovery's new term puts the latest version above the dropped one, so a command can replace that.
+				isRepaired := s.usesBallots() && s.getCommitted(member) == latest
+				s.require(isRepaired || !s.isServing(member)(), "%s answers clients with the dropped version", member.ID)
+			}
 			s.startDefaultAgent()
 			s.requireRecovery(latest)
 		})

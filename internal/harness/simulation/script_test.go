@@ -74,6 +74,14 @@ func newScriptWithOptions(t *testing.T, layout topology, options Options) *scrip
 	return s
 }
 
+func (s *script) usesBallots() bool { return s.adminStore.Map().UsesBallots() }
+
+func (s *script) skipWithBallotsIf(isSkipped bool, reason string) {
+	if isSkipped && s.usesBallots() {
+		s.t.Skip(reason)
+	}
+}
+
 // startLying makes the liars answer clients in one way and repair agents in another.
 func (s *script) startLying(toClients, toAgents strategy) {
 	for _, liar := range s.liars {
@@ -110,6 +118,14 @@ func (s *script) interruptLink(action linkAction, l link) *linkRule {
 
 func (s *script) dropStores(to ...*server) {
 	s.interruptLink(dropMessage, link{to: to, kinds: []wire.Kind{wire.KindStore}})
+}
+
+// hideRecords drops the requests of agent to servers, except those that a write quorum must answer for a floor.
+func (s *script) hideRecords(agent *host, servers ...*server) {
+	s.addRule(dropMessage, func(m message) bool {
+		return m.reply == nil && m.host == agent && slices.Contains(servers, m.server) &&
+			!matchesKind(m.request.Kind, wire.KindStatus, wire.KindReportTerms, wire.KindAdvance)
+	})
 }
 
 func (s *script) require(isTrue bool, format string, arguments ...any) {

@@ -209,13 +209,16 @@ func TestSettleLeavesADecidedRecordAlone(t *testing.T) {
 
 func TestSettleReportsNoVersionBeforeItIsStable(t *testing.T) {
 	s := newScript(t)
-	s.writeToAll()
+	stable := s.writeToAll()
 	s.writePartially(s.holders[:3]...)
 	// The read excludes the partial write, the listings vouch for it, and no further server stores it.
 	settle := s.startSettle(chooseLowest, s.record.id)
 	s.interruptLink(refuseMessage, link{from: settle.host, to: s.holders[:3], kinds: []wire.Kind{wire.KindRead}})
 	s.interruptLink(refuseMessage, link{from: settle.host, kinds: []wire.Kind{wire.KindStore}})
-	s.require(s.waitForCommand(settle) != nil && s.counts[CountSettled] == 0, "settle succeeded or asked for a choice")
+	err := s.waitForCommand(settle)
+	s.require(s.record.floor.ETag() == stable.ETag() && s.counts[CountSettled] == 0, "settle reported %v or asked for a choice", s.record.floor)
+	// With ballots, settle leaves the partial write to its writer, and reports the stable version.
+	s.require((err == nil) == s.usesBallots(), "settle returned %v", err)
 }
 
 func TestSettleFencesUndecidedAuxiliaryRegisters(t *testing.T) {

@@ -90,7 +90,10 @@ func TestDuplicateStoreConfirmsNoLostCopy(t *testing.T) {
 
 func TestInspectionsCostAWriteAtMostOneRound(t *testing.T) {
 	s := newDefaultSizeScript(t)
-	const roundTrip = 100 * time.Millisecond
+	roundTrip := 100 * time.Millisecond
+	if s.usesBallots() {
+		roundTrip *= 2 // A new client's Store hedges after 100 ms, which would fall between its acknowledgements.
+	}
 	requireRounds := func(expected time.Duration) {
 		s.t.Helper()
 		write, duration := s.startWrite(s.addClient()), -s.now

@@ -47,6 +47,7 @@ func TestWritesOfAFailedSettleDoNotReturnAfterTheRerun(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
+			s.skipWithBallotsIf(c.isChainFence, "ballots have no chain fences")
 			if !c.isAbsent {
 				s.writeToAll()
 			}
@@ -139,9 +140,20 @@ func TestWriterPausedAcrossSettleDoesNotSucceed(t *testing.T) {
 func TestSettleStopsNoWriterOfAnotherRecord(t *testing.T) {
 	s := newUndecidedScript(t)
 	s.record = s.records[1]
-	paused := s.newProposer(s.write()).runUntilStep(stepAccept)
+	paused := s.newProposer(s.write()).runUntilProposal()
 	s.requireSuccess(s.startSettle(chooseLowest, s.records[0].id))
 	s.requireRead(paused.requireResult(nil))
+}
+
+// leaveProposalUndecided interrupts a conditional write, and returns the record or register that has its value.
+func (s *script) leaveProposalUndecided() *record {
+	if !s.usesBallots() {
+		return s.leaveSlotUndecided()
+	}
+	s.runFor(2 * maintenancePeriod)
+	s.updatePartially(s.holders[:2]...)
+	s.restartWithoutTwoServers(s.record)
+	return s.record
 }
 
 func TestSettleKilledAtAnyRequestLeavesNoHiddenBlock(t *testing.T) {
@@ -149,10 +161,10 @@ func TestSettleKilledAtAnyRequestLeavesNoHiddenBlock(t *testing.T) {
 		t.Run(fmt.Sprint(requestCount), func(t *testing.T) {
 			s := newScript(t)
 			expected := s.write()
-			accepted := s.leaveSlotUndecided()
+			accepted := s.leaveProposalUndecided()
 			first, sentCount := s.startSettle(chooseLowest, accepted.id), 0
 			s.addRule(dropMessage, func(m message) bool {
-				changesState := m.request.Kind == wire.KindStore || m.request.Kind == wire.KindActivate ||
+				changesState := matchesKind(m.request.Kind, wire.KindStore, wire.KindActivate, wire.KindPrepare, wire.KindSetFloor) ||
 					m.request.Kind == wire.KindExchange && len(m.request.Control.SignedMap) > 0
 				if m.host == first.host && m.reply == nil && changesState {
 					sentCount++
