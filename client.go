@@ -83,6 +83,7 @@ func newClient(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.records = records.NewStore(c.coordinator, keyring)
 	c.storeHandle = records.NewHandle(c.records)
+	c.records.StartHostUpdates()
 	c.coordinator.StartTask(func(ctx context.Context) { keyring.WatchFile(ctx, logger) })
 	return c, nil
 }

@@ -40,7 +40,7 @@ var (
 	// ErrInvalidPatch means that a patch is not a JSON Patch within the limits, or changes an array element that it has not tested.
 	ErrInvalidPatch = jsonpatch.ErrInvalid
 	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8, or that a write names one of
-	// the keys that import keeps for itself, which begin with "maskstore/import/".
+	// the reserved keys, which begin with "maskstore/import/" or "maskstore/hosts/".
 	ErrInvalidKey = records.ErrInvalidKey
 	// ErrValueTooLarge means that a value is longer than MaxValueBytes.
 	ErrValueTooLarge = records.ErrValueTooLarge

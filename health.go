@@ -30,7 +30,7 @@ func (c *Client) CheckHealth(ctx context.Context) error {
 			return c.checkPartition(ctx, clusterMap, uint32(index*clusterMap.PartitionCount/healthSampleCount))
 		})
 		if failures == nil {
-			return c.records.CheckValueKey()
+			return c.records.CheckValueKey(ctx)
 		}
 		if c.coordinator.Map() == clusterMap {
 			return fmt.Errorf("%w: most sampled partitions have no read quorum, such as %w", ErrUnavailable, failures[0])

@@ -26,6 +26,9 @@ Such a stage now replaces only the urgent servers.
 With one kind of domain, the exchange property of matroids gives every step a replacement within the limit. With both, two members may have to exchange their regions, which no single replacement can do.
 Growing from 40 to 200 servers in 5 regions with 12 owners, at most 7 of 1,024 groups had a third member in one region, and none exceeded the owner's limit. Avoiding that would need copies to servers outside the final group.
 
+Growing from 30 to 120 server processes with 30,000 records took ten epochs and 61 s on ten cores. None of 12,121 concurrent operations failed, and their read p99 was 43 ms.
+The fullest new server peaked at 1.06 times the final mean, against 2.4 before.
+
 `maskstore-harness simulate --ballots from-start --large-changes` gives every seed such changes, with random regions and owners. The first 4,000 seeds had no violation.
 
 ## No state but the map

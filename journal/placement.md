@@ -73,3 +73,5 @@ The labels are fields of each server. A separate table by site would have needed
 A client strips them from the key of its connection, because a new label would otherwise have cost every workstation a handshake with every server.
 
 A limit can overload a small region. Weakening the limit to protect balance would silently give up the guarantee, so the plan prints the fullest server instead.
+
+Giving 60 running servers five regions and one owner moved 24% of the replicas in six epochs. With 20,000 records of 2 KB on ten cores, that took 29 s, and none of 29,296 concurrent operations failed. Their read p99 was 102 ms.

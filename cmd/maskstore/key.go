@@ -8,11 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/fleet"
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -21,10 +23,9 @@ func newKeyCommand() *cobra.Command {
 		Short: "Rotate the key that encrypts values",
 		Long: `Rotate the key that encrypts values. Old keys stay in the secrets file, so old values stay readable.
 
-  1. "key add", then back up the secrets file and copy it to every client and gateway.
-  2. "key activate ID". From then on, a client that lacks the key refuses to write.
-
-A running client or gateway reads the file again within 2 s.`,
+  1. "key add", then back up the secrets file.
+  2. "fleet publish", or copy that file to every client and gateway, which read it again within 2 s.
+  3. "key activate ID". From then on, a client that cannot get the key refuses to write.`,
 	}
 	command.AddCommand(newKeyAddCommand(), newKeyActivateCommand(), newKeyListCommand())
 	return command
@@ -48,7 +49,10 @@ func newKeyAddCommand() *cobra.Command {
 			return err
 		}
 		return printReport(a.command, map[string]any{"id": id}, func() error {
-			_, err := fmt.Fprintf(a.command.OutOrStdout(), "Added value key %s. Back up the secrets file and copy it to every client and gateway.\nThen run: maskstore key activate %s\n", id, id)
+			_, err := fmt.Fprintf(a.command.OutOrStdout(), `Added value key %s. Back up the secrets file.
+Run "maskstore fleet publish", or copy that file to every client and gateway.
+Then run: maskstore key activate %[1]s
+`, id)
 			return err
 		})
 	})
@@ -57,15 +61,33 @@ func newKeyAddCommand() *cobra.Command {
 }
 
 func newKeyActivateCommand() *cobra.Command {
-	return addAdministration(&cobra.Command{
+	command := addAdministration(&cobra.Command{
 		Use:   "activate ID",
 		Short: "Make every client encrypt new values with this key",
 		Long: `Sign a cluster map that names the key, and send it to the servers.
 
-Every write that starts afterwards uses the key. A client that lacks it refuses to write, and
-cannot read the new values. The command does not wait for a running membership change.`,
+Every write that starts afterwards uses the key. A client that cannot get it refuses to write, and
+cannot read the new values. If "fleet publish" has ever run, it must have published this key.
+The command does not wait for a running membership change.`,
 		Args: cobra.ExactArgs(1),
 	}, runKeyActivate)
+	command.Flags().Bool("unpublished", false, `activate the key even if "fleet publish" has not delivered it to every host`)
+	return command
+}
+
+func checkKeyIsPublished(command *cobra.Command, id envelope.KeyID, authority *pki.Authority) error {
+	if isSkipped, err := command.Flags().GetBool("unpublished"); isSkipped || err != nil {
+		return err
+	}
+	store, err := openRecordStore(command)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if err := fleet.CheckActivation(command.Context(), store, id, authority.PublicKey()); err != nil {
+		return fmt.Errorf(`%w; run "maskstore fleet publish", or pass --unpublished if you have copied the secrets file`, err)
+	}
+	return nil
 }
 
 func runKeyActivate(a *administration, arguments []string) error {
@@ -82,7 +104,10 @@ func runKeyActivate(a *administration, arguments []string) error {
 		return err
 	}
 	err = membership.PublishValueKey(a, authority.Key(), id[:], func(current *cluster.Map) error {
-		return provision.CheckActivation(secrets, current, id)
+		if err := provision.CheckActivation(secrets, current, id); err != nil {
+			return err
+		}
+		return checkKeyIsPublished(a.command, id, authority)
 	}, provision.ListEarlierKeys(secrets, id)...)
 	if err != nil {
 		return err

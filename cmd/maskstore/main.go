@@ -93,6 +93,7 @@ func newRootCommand() *cobra.Command {
 		newCertCommand(),
 
 		newKeyCommand(),
+		newFleetCommand(),
 
 		newTokenCommand(),
 

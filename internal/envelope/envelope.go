@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -88,10 +89,13 @@ func (k *Keyring) SealWithNonce(record wire.RecordID, counter uint64, unixNano i
 }
 
 // SealVersion encrypts p for version, and returns version with its digest, and the stored bytes.
-// It uses the value key that keyID names or, if keyID is empty, the secrets file's active one.
+// It uses the value key that keyID names or, if keyID is empty, the secrets file's active one. But see HostKeyPrefix.
 func (k *Keyring) SealVersion(keyID []byte, record wire.RecordID, version wire.Version, p Plaintext) (wire.Version, []byte, error) {
 	id := k.ActiveKeyID()
 	copy(id[:], keyID)
+	if strings.HasPrefix(p.Key, HostKeyPrefix) {
+		id = k.valueKeys.Load().secrets.ValueKeys[0].ID
+	}
 	aead, err := k.findValueKey(id)
 	if err != nil {
 		return wire.Version{}, nil, err

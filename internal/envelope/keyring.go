@@ -30,6 +30,7 @@ type Keyring struct {
 
 // valueKeySet is immutable.
 type valueKeySet struct {
+	secrets  *Secrets
 	activeID KeyID
 	active   cipher.AEAD
 	byID     map[KeyID]cipher.AEAD
@@ -116,7 +117,7 @@ func (k *Keyring) WatchFile(ctx context.Context, logger *slog.Logger) {
 }
 
 func (k *Keyring) installValueKeys(secrets *Secrets) error {
-	keys := &valueKeySet{activeID: secrets.ActiveValueKey, byID: map[KeyID]cipher.AEAD{}}
+	keys := &valueKeySet{secrets: new(*secrets), activeID: secrets.ActiveValueKey, byID: map[KeyID]cipher.AEAD{}}
 	for _, key := range secrets.ValueKeys {
 		aead, err := chacha20poly1305.NewX(key.Secret[:])
 		if err != nil {
@@ -140,7 +141,8 @@ func (k *Keyring) findValueKey(id KeyID) (cipher.AEAD, error) {
 	if aead, ok := k.valueKeys.Load().byID[id]; ok {
 		return aead, nil
 	}
-	return nil, fmt.Errorf("%w: key ID is %s; copy the administrator's current secrets file to this host", ErrUnknownKey, id)
+	return nil, fmt.Errorf(`%w: key ID is %s; run "maskstore fleet publish", or copy the administrator's current secrets file to this host`,
+		ErrUnknownKey, id)
 }
 
 func (k *Keyring) getScratch() *scratchState {

@@ -124,6 +124,14 @@ func (s *Secrets) ActivateValueKey(id KeyID) error {
 	return nil
 }
 
+// ListValueKeyIDs returns the IDs of ValueKeys, the oldest first.
+func (s *Secrets) ListValueKeyIDs() (ids []KeyID) {
+	for _, key := range s.ValueKeys {
+		ids = append(ids, key.ID)
+	}
+	return ids
+}
+
 func (s *Secrets) hasValueKey(id KeyID) bool {
 	return slices.ContainsFunc(s.ValueKeys, func(key ValueKey) bool { return key.ID == id })
 }

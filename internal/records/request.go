@@ -28,7 +28,7 @@ type WriteRequest struct {
 	Guard func() error
 	// MemoryLimit, unless nil, bounds the memory for the values that the write reads or patches.
 	MemoryLimit *MemoryLimit
-	// IsBulk marks a write of import or restore. It may use a key with ReservedKeyPrefix, and the
+	// IsBulk marks a write of import, restore or fleet publish. It may use a reserved key, and the
 	// result of its Update has its own writer and provenance.
 	IsBulk bool
 	// FollowsLostWrites marks a restore's write after a recovery. The value may include the effect of
@@ -119,10 +119,13 @@ func ValidateKey(key string) error {
 	return nil
 }
 
-// ValidateWritableKey is ValidateKey, and also refuses the keys that only import and restore may write.
+// ValidateWritableKey is ValidateKey, and also refuses the keys that only the administrator's commands may write.
 func ValidateWritableKey(key string) error {
 	if strings.HasPrefix(key, ReservedKeyPrefix) {
 		return fmt.Errorf("%w: only import and restore may write a key that begins with %q", ErrInvalidKey, ReservedKeyPrefix)
+	}
+	if strings.HasPrefix(key, envelope.HostKeyPrefix) {
+		return fmt.Errorf("%w: only fleet publish and restore may write a key that begins with %q", ErrInvalidKey, envelope.HostKeyPrefix)
 	}
 	return ValidateKey(key)
 }

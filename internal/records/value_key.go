@@ -8,7 +8,7 @@ import (
 )
 
 // CheckValueKey returns the error that every write has while the keyring lacks the cluster's active value key.
-func (s *Store) CheckValueKey() error {
-	_, err := s.sealValue(context.Background(), wire.RecordID{}, wire.Version{}, envelope.Plaintext{})
+func (s *Store) CheckValueKey(ctx context.Context) error {
+	_, err := s.sealValue(ctx, wire.RecordID{}, wire.Version{}, envelope.Plaintext{})
 	return err
 }

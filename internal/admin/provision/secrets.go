@@ -3,53 +3,38 @@ package provision
 import (
 	"bytes"
 	"fmt"
-	"path/filepath"
 	"slices"
 
-	"github.com/gofrs/flock"
-
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 )
 
-// UpdateSecrets applies change to the administrator's secrets file and replaces it atomically.
-// A lock keeps a concurrent update from dropping a value key.
+// UpdateSecrets applies change to the administrator's secrets file, if checkSecrets accepts it.
 func (i *Issuer) UpdateSecrets(change func(*envelope.Secrets) error) error {
-	path, err := filepath.EvalSymlinks(i.admin.SecretsFile)
-	if err != nil {
-		return err
-	}
-	lock := flock.New(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".lock"))
-	if err := lock.Lock(); err != nil {
-		return fmt.Errorf("lock %s: %w", lock.Path(), err)
-	}
-	defer lock.Close()
-	secrets, err := i.loadSecrets()
-	if err != nil {
-		return err
-	}
-	if err := change(secrets); err != nil {
-		return err
-	}
-	text, err := secrets.Encode()
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(path, text, secretFileMode)
+	return envelope.UpdateSecrets(i.admin.SecretsFile, func(secrets *envelope.Secrets) error {
+		if err := i.checkSecrets(secrets); err != nil {
+			return err
+		}
+		return change(secrets)
+	})
 }
 
-// loadSecrets refuses a file that lacks one of the map's value keys. Such a file is an old copy, and
-// distributing it would replace the only copies of a key with which records are encrypted.
 func (i *Issuer) loadSecrets() (*envelope.Secrets, error) {
-	if _, err := i.admin.LoadKeyring(i.store.Map()); err != nil {
+	secrets, err := envelope.LoadSecrets(i.admin.SecretsFile)
+	if err != nil {
 		return nil, err
 	}
-	secrets, err := envelope.LoadSecrets(i.admin.SecretsFile)
-	if err == nil {
-		_, err = SelectNewestKey(secrets, i.store.Map().ListValueKeyIDs()...)
+	return secrets, i.checkSecrets(secrets)
+}
+
+// checkSecrets refuses a file of another cluster, or one that lacks a value key of the map. That is an
+// old copy, and distributing it would replace the only copies of a key with which records are encrypted.
+func (i *Issuer) checkSecrets(secrets *envelope.Secrets) error {
+	if _, err := i.admin.LoadKeyring(i.store.Map()); err != nil {
+		return err
 	}
-	return secrets, err
+	_, err := SelectNewestKey(secrets, i.store.Map().ListValueKeyIDs()...)
+	return err
 }
 
 // SelectNewestKey returns the one of keyIDs that was added to secrets last. An empty ID stands for the active key of secrets.

@@ -1,0 +1,33 @@
+package provision
+
+import (
+	"context"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/issued"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
+)
+
+// PreparePublication returns the secrets, and the latest certificate of each client that is neither revoked nor expired.
+func (i *Issuer) PreparePublication(ctx context.Context) (*envelope.Secrets, []issued.Certificate, error) {
+	// The revocations are confirmed after the secrets are read, so no host gets a key that was added after its revocation.
+	secrets, err := i.loadSecrets()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := i.ConfirmState(ctx); err != nil {
+		return nil, nil, err
+	}
+	if err := i.checkSecrets(secrets); err != nil {
+		return nil, nil, err
+	}
+	var recipients []issued.Certificate
+	current, err := i.ListCurrent()
+	for _, certificate := range current {
+		if certificate.Role == pki.RoleClient && certificate.isUsable(time.Now()) {
+			recipients = append(recipients, certificate.Certificate)
+		}
+	}
+	return secrets, recipients, err
+}

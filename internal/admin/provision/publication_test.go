@@ -1,0 +1,131 @@
+package provision_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
+)
+
+var workstationCount = flag.Int("workstations", 5, "size of the fleet in TestFleetGetsRenewalsAndKeysWithoutAFailedCall")
+
+// createExpiringWorkstation is createWorkstation with a certificate that expires tomorrow.
+func (c liveCluster) createExpiringWorkstation(id string) string {
+	configPath := c.createWorkstation(id)
+	c.runCommand(0, "cert", "renew", id, "--days", "1", "--output", filepath.Join(id, "client.crt"))
+	return configPath
+}
+
+// inspectHostFiles returns what a workstation would start with.
+func (c liveCluster) inspectHostFiles(configPath string) (isRenewed bool, keyCount int) {
+	files, err := config.LoadClient(configPath)
+	c.check(err)
+	credentials, err := pki.LoadCredentials(files.CAFile, files.CertificateFile, files.KeyFile)
+	c.check(err)
+	secrets, err := envelope.LoadSecrets(files.SecretsFile)
+	c.check(err)
+	return !credentials.Identity().ExpiresSoon(time.Now()), len(secrets.ValueKeys)
+}
+
+// startCalls has each client write its own record and read its neighbor's, until the result is called.
+func (c liveCluster) startCalls(clients []*maskstore.Client) (stopCalls func() error) {
+	for index, client := range clients {
+		_, err := client.Put(c.Context(), fmt.Sprint(index), nil)
+		c.check(err)
+	}
+	var callers errgroup.Group
+	var callCount atomic.Int64
+	running, stop := context.WithCancel(c.Context())
+	for index, client := range clients {
+		callers.Go(func() error {
+			clock.Sleep(running, time.Duration(index)*5*time.Millisecond)
+			for isLast := false; !isLast; clock.Sleep(running, time.Duration(len(clients))*5*time.Millisecond) {
+				isLast = running.Err() != nil
+				if _, err := client.Put(c.Context(), fmt.Sprint(index), nil); err != nil {
+					return err
+				}
+				if _, err := client.Get(c.Context(), fmt.Sprint((index+1)%len(clients))); err != nil {
+					return err
+				}
+				callCount.Add(2)
+			}
+			return nil
+		})
+	}
+	return func() error {
+		stop()
+		err := callers.Wait()
+		c.Logf("%d clients made %d calls", len(clients), callCount.Load())
+		return err
+	}
+}
+
+func TestFleetGetsRenewalsAndKeysWithoutAFailedCall(t *testing.T) {
+	c := startCluster(t)
+	var configPaths, stoppedPaths []string
+	var clients []*maskstore.Client
+	for index := range *workstationCount {
+		configPath := c.createExpiringWorkstation(fmt.Sprint("ward-", index))
+		configPaths = append(configPaths, configPath)
+		if index%10 == 0 {
+			stoppedPaths = append(stoppedPaths, configPath)
+		} else {
+			clients = append(clients, c.openClient(configPath))
+		}
+	}
+	stolenPath, stopCalls := c.createExpiringWorkstation("stolen"), c.startCalls(clients)
+	c.runCommand(0, "fleet", "publish")
+	c.runCommand(0, "cert", "revoke", "stolen")
+	c.runCommand(0, "cert", "renew", "--expiring", "--dir", "renewed")
+	hostCount := *workstationCount + 2 // with the client and the gateway of init
+	for range 2 {
+		keyID := c.addValueKey()
+		c.expectText(c.runFailingCommand(1, "key", "activate", keyID), "is not published to every host")
+		c.expectText(c.runCommand(0, "fleet", "publish"), fmt.Sprintf("Published to %d hosts. Records written: %[1]d.", hostCount))
+		c.runCommand(0, "key", "activate", keyID)
+	}
+	c.expectText(c.runCommand(0, "fleet", "publish"), "Records written: 0.")
+	for _, client := range clients {
+		c.waitUntil("the client used its renewal", func() bool { return time.Until(client.Stats().CertificateExpiry) > pki.ExpiryWarningPeriod })
+	}
+	c.check(stopCalls())
+
+	c.putRecord("latest")
+	for _, configPath := range stoppedPaths {
+		c.expectRecord("latest", "--config", configPath)
+	}
+	for _, configPath := range configPaths {
+		if isRenewed, keyCount := c.inspectHostFiles(configPath); !isRenewed || keyCount != 3 {
+			t.Errorf("%s is renewed: %t, and has %d value keys, expected a renewal and 3 keys", configPath, isRenewed, keyCount)
+		}
+	}
+	c.runCommand(exitUnavailable, "get", "latest", "--config", stolenPath, "--timeout", "500ms")
+	if isRenewed, keyCount := c.inspectHostFiles(stolenPath); isRenewed || keyCount != 1 {
+		t.Errorf("the revoked workstation is renewed: %t, and has %d value keys, expected no change", isRenewed, keyCount)
+	}
+}
+
+func TestClientWithAnExpiringCertificateFetchesItsRenewalAtOpen(t *testing.T) {
+	c := startCluster(t)
+	configPath := c.createExpiringWorkstation("ward")
+	c.runCommand(0, "cert", "renew", "ward")
+	c.runCommand(0, "fleet", "publish")
+	client := c.openClient(configPath)
+	c.waitUntil("the workstation saved its renewal", func() bool {
+		isRenewed, _ := c.inspectHostFiles(configPath)
+		return isRenewed
+	})
+	_, err := client.Delete(t.Context(), envelope.HostKeyPrefix+"summary")
+	c.expectText(fmt.Append(nil, err), "only fleet publish and restore may write")
+}

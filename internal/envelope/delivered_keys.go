@@ -1,0 +1,84 @@
+package envelope
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+
+	"pickett.example/maskstore/internal/atomicfile"
+)
+
+// HostKeyPrefix begins the key of each record that delivers value keys to a host.
+// Such a record is sealed with the oldest value key, which every host has.
+const HostKeyPrefix = "maskstore/hosts/"
+
+// AddValueKeys adds the value keys in the text of another secrets file to the keyring, and then to its own file.
+// They stay in use if that file cannot be replaced.
+func (k *Keyring) AddValueKeys(secretsText []byte) error {
+	delivered, err := parseSecrets("delivered secrets", secretsText)
+	if err != nil {
+		return err
+	}
+	if err := k.addValueKeysInMemory(delivered); err != nil || k.file.Path == "" {
+		return err
+	}
+	// A file that needs no change may be in a directory in which the lock cannot be created.
+	if saved, err := LoadSecrets(k.file.Path); err != nil || saved.hasValueKeysOf(delivered) {
+		return err
+	}
+	return UpdateSecrets(k.file.Path, func(saved *Secrets) error { return saved.mergeValueKeys(delivered) })
+}
+
+func (k *Keyring) addValueKeysInMemory(delivered *Secrets) error {
+	k.reloadMutex.Lock()
+	defer k.reloadMutex.Unlock()
+	merged := *k.valueKeys.Load().secrets
+	if err := merged.mergeValueKeys(delivered); err != nil {
+		return err
+	}
+	return k.installValueKeys(&merged)
+}
+
+func (s *Secrets) hasValueKeysOf(other *Secrets) bool {
+	return !slices.ContainsFunc(other.ValueKeys, func(key ValueKey) bool { return !s.hasValueKey(key.ID) })
+}
+
+// mergeValueKeys replaces ValueKeys with those of delivered, followed by the others. Both have the oldest key first.
+func (s *Secrets) mergeValueKeys(delivered *Secrets) error {
+	if delivered.RecordIDSecret != s.RecordIDSecret {
+		return errors.New("the delivered secrets have another record_id_secret")
+	}
+	others := slices.DeleteFunc(slices.Clone(s.ValueKeys), func(key ValueKey) bool { return delivered.hasValueKey(key.ID) })
+	s.ValueKeys = slices.Concat(delivered.ValueKeys, others)
+	return nil
+}
+
+// UpdateSecrets applies change to the secrets file at path, and replaces it atomically.
+// A lock keeps a concurrent update from dropping a value key.
+func UpdateSecrets(path string, change func(*Secrets) error) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	// If root creates the empty lock file, the owner of the secrets must still be able to open it.
+	lock := flock.New(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".lock"), flock.SetPermissions(0o644))
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	defer lock.Close()
+	secrets, err := LoadSecrets(path)
+	if err != nil {
+		return err
+	}
+	if err := change(secrets); err != nil {
+		return err
+	}
+	text, err := secrets.Encode()
+	if err != nil {
+		return err
+	}
+	return atomicfile.Replace(path, text)
+}

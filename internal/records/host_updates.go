@@ -1,0 +1,102 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/hostupdate"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// hostUpdateInterval is the mean time between two reads of this host's update.
+const hostUpdateInterval = time.Hour
+
+// StartHostUpdates installs this host's published update at random intervals until Close. If the certificate
+// expires soon, it also does so at once and lets Close wait for that, so that short commands get a renewal too.
+func (s *Store) StartHostUpdates() {
+	if s.coordinator.Identity().ExpiresSoon(time.Now()) && s.backgroundWrites.TryAcquire(1) {
+		s.coordinator.StartTask(func(ctx context.Context) {
+			defer s.backgroundWrites.Release(1)
+			_ = s.installHostUpdate(ctx) // The next interval repeats it.
+		})
+	}
+	s.coordinator.StartTask(func(ctx context.Context) {
+		for {
+			clock.Sleep(ctx, hostUpdateInterval/2+rand.N(hostUpdateInterval))
+			if ctx.Err() != nil {
+				return
+			}
+			_ = s.installHostUpdate(ctx)
+		}
+	})
+}
+
+// installHostUpdate fails only if the cluster does not answer. It logs an update that it cannot install.
+func (s *Store) installHostUpdate(ctx context.Context) error {
+	record, err := s.Read(ctx, hostupdate.FormatKey(s.coordinator.Identity()))
+	if err != nil && !errors.Is(err, ErrUndecryptable) {
+		return err
+	}
+	if err == nil && record.Exists() {
+		err = hostupdate.Install(record.Value, s.coordinator.Credentials(), s.keyring)
+	}
+	if err != nil {
+		s.coordinator.Logger().Warn("cannot install the published certificate and value keys", "error", err)
+	}
+	return nil
+}
+
+// sealVersion is Keyring.SealVersion under the map's value key, which it fetches if necessary.
+func (s *Store) sealVersion(ctx context.Context, id wire.RecordID, version wire.Version, plaintext envelope.Plaintext) (wire.Version, []byte, error) {
+	keyID := s.coordinator.Map().ValueKeyID
+	sealed, stored, err := s.keyring.SealVersion(keyID, id, version, plaintext)
+	if !s.mayBePublished(id, err) {
+		return sealed, stored, err
+	}
+	if err := s.fetchValueKeys(ctx); err != nil {
+		return wire.Version{}, nil, err
+	}
+	return s.keyring.SealVersion(keyID, id, version, plaintext)
+}
+
+// openVersion is Keyring.OpenInPlace, and fetches the value key if necessary. Its error wraps ErrUndecryptable unless that fetch has failed.
+func (s *Store) openVersion(ctx context.Context, id wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
+	plaintext, err := s.keyring.OpenInPlace(id, version, stored)
+	if s.mayBePublished(id, err) {
+		if err := s.fetchValueKeys(ctx); err != nil {
+			return envelope.Plaintext{}, err
+		}
+		plaintext, err = s.keyring.OpenInPlace(id, version, stored)
+	}
+	if err != nil {
+		return envelope.Plaintext{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
+	}
+	return plaintext, nil
+}
+
+// mayBePublished reports whether err, from the encryption or decryption of record id, names a key that this host's update may have.
+func (s *Store) mayBePublished(id wire.RecordID, err error) bool {
+	return errors.Is(err, envelope.ErrUnknownKey) && id != s.keyring.GetRecordID(hostupdate.FormatKey(s.coordinator.Identity()))
+}
+
+// fetchValueKeys is installHostUpdate for an operation that lacks a key. Concurrent operations share one read.
+func (s *Store) fetchValueKeys(ctx context.Context) error {
+	results := s.keyFetches.DoChan("", func() (any, error) { return nil, s.installHostUpdate(s.untilClose) })
+	var err error
+	select {
+	case result := <-results:
+		err = result.Err
+	case <-ctx.Done():
+		err = fmt.Errorf("%w: %w", register.ErrUnavailable, ctx.Err())
+	}
+	if err != nil {
+		return fmt.Errorf("read the published value keys: %w", err)
+	}
+	return nil
+}
