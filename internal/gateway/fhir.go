@@ -56,10 +56,14 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhi
 	memory := c.memory.NewReservation()
 	defer memory.Release()
 	body, provesPatient, failure := h.renderList(c, name, memory, render)
-	c.holdResponse(memory, cap(body))
 	if failure == nil && !provesPatient {
-		failure = h.checkPatient(c, name)
+		memory.Release()
+		// Import writes a Patient after the rest of its chart, so only a read that follows this check can prove a list empty.
+		if failure = h.checkPatient(c, name); failure == nil {
+			body, _, failure = h.renderList(c, name, memory, render)
+		}
 	}
+	c.holdResponse(memory, cap(body))
 	if failure != nil {
 		writeOutcome(c.response, failure)
 		return

@@ -143,6 +143,17 @@ func TestFHIRFailureIsNeverAnEmptyResult(t *testing.T) {
 	requireOutcome(t, f.sendFHIR(http.MethodGet, search, ""), 503, "audit_log_unavailable")
 }
 
+func TestFHIRSearchBesideAFirstImportIsNotEmpty(t *testing.T) {
+	f := newFHIRFixture(t)
+	f.store.intercept = func(ctx context.Context, key string) (err error) {
+		if key == "Patient/7/Patient" { // The import has run since the search found no list.
+			_, err = f.store.Put(ctx, allergies7, []byte(formatBundle(peanutAllergy)))
+		}
+		return err
+	}
+	requireFHIRBody(t, f.sendFHIR(http.MethodGet, "AllergyIntolerance?patient=7", ""), http.StatusOK, "peanut")
+}
+
 func TestFHIRRefusalsAreOutcomesAndReachNoRecord(t *testing.T) {
 	f := newFHIRFixture(t)
 	f.store.intercept = func(_ context.Context, key string) error { return fmt.Errorf("the request has reached %s", key) }

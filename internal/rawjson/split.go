@@ -52,21 +52,27 @@ func iterateMembers(value jsontext.Value) iter.Seq2[jsontext.Value, jsontext.Val
 	}
 }
 
-// SplitArray returns the elements of value, which they alias. A value that is not
+// SplitArray returns the result of IterateElements.
+func SplitArray(value jsontext.Value) []jsontext.Value { return slices.Collect(IterateElements(value)) }
+
+// IterateElements yields the elements of value, which they alias. A value that is not
 // an array counts as one element, and null or an empty value as none.
-func SplitArray(value jsontext.Value) (elements []jsontext.Value) {
-	switch value.Kind() {
-	case 0, 'n':
-		return nil
-	case '[':
-		start := skipSeparators(value, bytes.IndexByte(value, '[')+1)
-		for end := skipValue(value, start); end > start; end = skipValue(value, start) {
-			elements = append(elements, value[start:end:end])
-			start = skipSeparators(value, end)
+func IterateElements(value jsontext.Value) iter.Seq[jsontext.Value] {
+	return func(yield func(jsontext.Value) bool) {
+		switch value.Kind() {
+		case 0, 'n':
+		case '[':
+			start := skipSeparators(value, bytes.IndexByte(value, '[')+1)
+			for end := skipValue(value, start); end > start; end = skipValue(value, start) {
+				if !yield(value[start:end:end]) {
+					return
+				}
+				start = skipSeparators(value, end)
+			}
+		default:
+			yield(value)
 		}
-		return elements
 	}
-	return []jsontext.Value{value}
 }
 
 // ReplaceMemberStrings returns text with the result of replace in place of each string, at any depth, that is the value

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,6 +37,27 @@ func (c *testCluster) checkError(next testImport, expected error) {
 	c.t.Helper()
 	if _, _, err := c.runImport(c.t.Context(), next); !errors.Is(err, expected) {
 		c.t.Fatalf("error = %v, expected %v", err, expected)
+	}
+}
+
+func TestPatientIsWrittenAfterTheRestOfItsChart(t *testing.T) {
+	c := newMemoryCluster(t)
+	var lines, keys []string
+	for id := range 20 {
+		lines = append(lines, formatPatient(id, fmt.Sprint("name", id), 1960), formatAllergy(fmt.Sprint(id), id, "latex"))
+	}
+	var mutex sync.Mutex
+	c.Memory.InterceptWrite = func(key string, write func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !bulk.IsStateKey(key) {
+			keys = append(keys, key)
+		}
+		return write()
+	}
+	c.checkConflicts(c.newImport("north", lines...))
+	if slices.IndexFunc(keys, func(key string) bool { return strings.HasSuffix(key, "/Patient") }) != 20 {
+		t.Errorf("the order of the writes is %q, expected the 20 allergy lists first", keys)
 	}
 }
 

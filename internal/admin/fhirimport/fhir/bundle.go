@@ -54,7 +54,7 @@ func ParseBundle(value jsontext.Value) *Bundle {
 		return nil
 	}
 	bundle := &Bundle{members: slices.DeleteFunc(members, func(m rawjson.Member) bool { return m.Name == "entry" })}
-	for _, entry := range rawjson.SplitArray(entries) {
+	for entry := range rawjson.IterateElements(entries) {
 		if entry.Kind() != '{' {
 			return nil
 		}

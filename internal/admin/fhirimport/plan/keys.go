@@ -48,9 +48,13 @@ const (
 )
 
 // GetPhase orders the lists. The merge of a patient's list needs the Medications, which are unlisted resources.
+// A Patient comes last, because the FHIR API takes an absent list for an empty one once the chart has a Patient.
 func GetPhase(key string) byte {
-	if bulk.IsStateKey(key) {
+	switch {
+	case bulk.IsStateKey(key):
 		return 0
+	case strings.HasSuffix(key, "/Patient"):
+		return 2
 	}
 	return 1
 }
