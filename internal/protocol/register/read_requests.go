@@ -124,12 +124,15 @@ func (r *Read) sendWriteBack() {
 	}
 	r.asked |= r.reported
 	r.sendReads(r.thresholds.GroupSize, 0)
-	if r.group.UsesBallots {
+	if r.mayLackWriteBackContent() {
 		r.fetchBesideWriteBack()
 	}
 	r.restartInspectedWindow(r.writeBack, false)
 	r.stabilize(r.writeBack, skipped)
 }
+
+// mayLackWriteBackContent reports whether a Store can need more than isVerified requires: a request table, or the value.
+func (r *Read) mayLackWriteBackContent() bool { return r.group.UsesBallots || r.omitsValue }
 
 // awaitsFollowUps reports whether follow-ups may still save the write-back of c. A member with a truncated page sends none.
 func (r *Read) awaitsFollowUps(c *candidate) bool {
@@ -204,7 +207,7 @@ func (r *Read) prepareRetry() bool {
 			c.requested.anyValue = 0
 		}
 	}
-	if r.group.UsesBallots && r.writeBack != nil {
+	if r.mayLackWriteBackContent() && r.writeBack != nil {
 		r.retryWriteBack()
 	}
 	return true
