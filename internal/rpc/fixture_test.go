@@ -120,3 +120,5 @@ func (f *fixture) expectEvents(expected ...string) {
 	}
 	f.events = nil
 }
+
+func (*fixture) IsRejected() bool { return false }

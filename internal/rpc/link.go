@@ -66,6 +66,8 @@ type Link interface {
 	Send(request *wire.Request, attempt Attempt) error
 	// Repeat implements Peer.Repeat for one request, whose reply normally takes at most timeout.
 	Repeat(id uint64, timeout time.Duration, repetition Repetition) (nextAt time.Duration)
+	// IsRejected reports whether the server's latest answer is the rejection of a datagram. Anyone can forge that, so it only explains errors.
+	IsRejected() bool
 	// State takes no lock.
 	State() LinkState
 	// Close transmits what is queued until ctx ends, and returns after its last call of the Receiver.

@@ -27,6 +27,7 @@ const (
 
 var (
 	errRequestTimeout   = fmt.Errorf("%w: no reply to the request", ErrTimeout)
+	errRequestRejected  = fmt.Errorf("%w: the server rejects the datagrams", ErrTimeout)
 	errSilentConnection = fmt.Errorf("%w: no reply for %v", ErrTimeout, silenceTimeout)
 )
 
@@ -104,7 +105,11 @@ func (p *Peer) checkTimeouts() {
 		p.calls.slots, p.calls.freeSlots, p.timer = nil, nil, nil // An idle Peer stays small.
 	}
 	p.mutex.Unlock()
-	p.reportFailures(failed, errRequestTimeout)
+	if len(failed) > 0 && p.IsRejected() {
+		p.reportFailures(failed, errRequestRejected)
+	} else {
+		p.reportFailures(failed, errRequestTimeout)
+	}
 }
 
 // expireCallsLocked returns copies of the calls that have just timed out, the time until the next check, and how long the

@@ -170,7 +170,9 @@ func (l *mockLink) Flush() {
 	l.queued = nil
 }
 
-func (*mockLink) State() rpc.LinkState           { return rpc.LinkConnected }
+func (*mockLink) State() rpc.LinkState { return rpc.LinkConnected }
+func (*mockLink) IsRejected() bool     { return false }
+
 func (*mockLink) Identity() (pki.Identity, bool) { return pki.Identity{}, false }
 func (*mockLink) Connect()                       {}
 func (*mockLink) Abort(error)                    {}

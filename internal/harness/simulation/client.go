@@ -142,6 +142,8 @@ func (l *simulatedLink) Abort(cause error) {
 
 func (*simulatedLink) State() rpc.LinkState           { return rpc.LinkConnected }
 func (*simulatedLink) Identity() (pki.Identity, bool) { return pki.Identity{}, false }
+
+func (*simulatedLink) IsRejected() bool { return false }
 func (*simulatedLink) Connect()                       {}
 func (*simulatedLink) Close(context.Context)          {}
 

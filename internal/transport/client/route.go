@@ -201,6 +201,12 @@ func (r *route) State() rpc.LinkState {
 	return rpc.LinkUntried
 }
 
+func (r *route) IsRejected() bool {
+	r.client.mutex.Lock()
+	defer r.client.mutex.Unlock()
+	return r.isRejected
+}
+
 func (r *route) Flush() {
 	if s := r.established.Load(); s != nil {
 		if s.Flush(); !r.hasUnflushedMessage.Load() {

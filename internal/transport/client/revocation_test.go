@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/udp"
@@ -22,10 +21,6 @@ func (e refusingEnvironment) Dial(_ cluster.Server, handler ConnectionHandler) C
 }
 
 func TestErrorsOfARevokedClientNameTheRefusal(t *testing.T) {
-	knownbug.ExpectFailure(t, "tools15-1", `no reply to the request", expected the refusal`, checkErrorsOfARevokedClient)
-}
-
-func checkErrorsOfARevokedClient(t *testing.T) {
 	const timeout = 5 * time.Second
 	f := newScriptedFixture(t)
 	f.client.environment = refusingEnvironment{f}
