@@ -18,3 +18,11 @@ another upload, and 42 slow downloads instead of 24 to delay another large read,
 
 Two fixes were rejected by reasoning. Cutting off slow transfers beyond a share would fail 100 downloads over one slow link, which now all succeed.
 Spilling slow bodies to encrypted files would put them on the disk of the audit log, whose exhaustion stops every operation.
+
+## One token cannot starve another
+
+A class leaves a seventeenth of the shared memory free, which is 8.8 MiB. A request may now take that part, and pass the waiters of other tokens, if its own token holds no more than
+the class's guaranteed part. So 42 slow uploads no longer delay a large write with another token (`TestSlowUploadsDoNotDelayALargeWriteWithAnotherToken`). The total is unchanged.
+
+The bug stays open for callers that share the slow callers' token, and for slow callers with many tokens. A lane for fast callers was rejected by reasoning:
+the gateway learns a caller's speed only by receiving its bytes, which it must then keep or refuse. Reserving memory as the bytes arrive only moves the limit.

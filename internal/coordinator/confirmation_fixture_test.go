@@ -154,3 +154,5 @@ func (f *fixture) requireValid(expected bool, situation string) {
 
 // formatAddress returns no host name, because the resolver's global state must not cross the boundary of a synctest bubble.
 func formatAddress(index int) string { return fmt.Sprintf("127.0.1.%d:1", index+1) }
+
+func (*mockLink) IsRejected() bool { return false }

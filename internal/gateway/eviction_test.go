@@ -90,7 +90,7 @@ func TestWaitingBatchesHoldNoParsedKeys(t *testing.T) {
 		for range batchCount {
 			go func() {
 				c := &call{request: &http.Request{URL: &url.URL{Path: batchReadPath}, ContentLength: int64(len(body)), Body: io.NopCloser(strings.NewReader(body))}}
-				memory := f.handler.memory.NewRequest().NewReservation()
+				memory := f.handler.memory.NewRequest("pharmacy").NewReservation()
 				defer memory.Release()
 				if keys, refusal := readBatchKeys(c, memory); len(keys) != maxBatchKeyCount {
 					t.Errorf("readBatchKeys returned %d keys and %v, expected %d keys", len(keys), refusal, maxBatchKeyCount)

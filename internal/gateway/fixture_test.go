@@ -30,7 +30,10 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-const testToken = "0123456789abcdef0123"
+const (
+	testToken  = "0123456789abcdef0123"
+	otherToken = "abcdef0123456789abcd"
+)
 
 // memoryStore is a recordStore whose operations first call intercept, if it is set.
 type memoryStore struct {
@@ -212,7 +215,7 @@ func newFixtureWithHeap(t *testing.T, heapBytes int64) *fixture {
 	f.file.TokenFile = filepath.Join(directory, "token")
 	f.file.AuditDirectory = filepath.Join(directory, "audit")
 	requireNoError(t, os.WriteFile(f.file.SecretsFile, secrets, 0o600))
-	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" pharmacy\n"), 0o600))
+	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" pharmacy\n"+otherToken+" ward\n"), 0o600))
 	f.handler, err = openHandler(f.file, Options{
 		Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Timeout: time.Minute, HeapBytes: heapBytes,
 		wrapAuditFile: func(file *os.File) audit.File { return auditFile{file, f} },
@@ -231,7 +234,7 @@ func newFixtureWithHeap(t *testing.T, heapBytes int64) *fixture {
 
 // exhaustMemory reserves all that class can get, which includes all shared memory.
 func (f *fixture) exhaustMemory(class limits.Class) *limits.Reservation {
-	reservation := f.handler.memory.NewRequest().NewReservation()
+	reservation := f.handler.memory.NewRequest("pharmacy").NewReservation()
 	requireNoError(f.t, reservation.Reserve(f.t.Context(), limits.Amount{Class: class, Bytes: f.handler.memory.MaxBytes(class)}))
 	return reservation
 }

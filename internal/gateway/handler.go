@@ -59,5 +59,5 @@ func (h *handler) route(response http.ResponseWriter, request *http.Request) *pr
 	if refusal != nil {
 		return refusal
 	}
-	return h.routeCall(&call{response: response, request: request, client: caller.Name, memory: h.memory.NewRequest()})
+	return h.routeCall(&call{response: response, request: request, client: caller.Name, memory: h.memory.NewRequest(caller.Name)})
 }

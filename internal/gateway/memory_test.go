@@ -284,6 +284,11 @@ func TestSlowUploadsDoNotDelayALargeWrite(t *testing.T) {
 	requireNoDelayBySlowUploads(t, 24, formatRequest("PUT", recordsPrefix+"large", len(largeValue), largeValue), http.StatusNoContent)
 }
 
+func TestSlowUploadsDoNotDelayALargeWriteWithAnotherToken(t *testing.T) {
+	request := strings.Replace(formatRequest("PUT", recordsPrefix+"large", len(largeValue), largeValue), testToken, otherToken, 1)
+	requireNoDelayBySlowUploads(t, countFittingUploads()+4, request, http.StatusNoContent)
+}
+
 func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
 	requireNoDelayBySlowUploads(t, countFittingUploads()+4, formatRequest("GET", recordsPrefix+"large", 0, ""), http.StatusOK)
 }
@@ -351,7 +356,7 @@ func TestOpenConnectionsReduceTheSharedMemory(t *testing.T) {
 		synctest.Wait()
 		var reservations []*limits.Reservation
 		for isReserved := true; isReserved; {
-			reservation := f.handler.memory.NewRequest().NewReservation()
+			reservation := f.handler.memory.NewRequest("pharmacy").NewReservation()
 			reservations = append(reservations, reservation)
 			isReserved = reservation.TryReserve(limits.Amount{Class: limits.Upload, Bytes: 1 << 20})
 		}

@@ -61,6 +61,7 @@ type Amount struct {
 type Memory struct {
 	sharedBytes        int
 	getConnectionBytes func() int
+	clients            sync.Map // from a name to its *client
 
 	mutex sync.Mutex // also guards each Request and Reservation
 	pools [ClassCount]pool
@@ -105,7 +106,7 @@ func (m *Memory) GetUsage(class Class) (reservedBytes, waiterCount int) {
 }
 
 // fitsLocked reports whether amount can be added. The only reservation of a class always fits, so that no size waits for ever.
-func (m *Memory) fitsLocked(amount Amount) bool {
+func (m *Memory) fitsLocked(owner *client, amount Amount) bool {
 	reservedBytes := m.pools[amount.Class].reservedBytes
 	if reservedBytes == 0 || reservedBytes+amount.Bytes <= amount.Class.GuaranteedBytes() {
 		return true
@@ -116,6 +117,9 @@ func (m *Memory) fitsLocked(amount Amount) bool {
 		if class != amount.Class {
 			freeBytes -= max(m.pools[class].reservedBytes-class.GuaranteedBytes(), 0)
 		}
+	}
+	if owner.isLightUserLocked(amount) {
+		return freeBytes >= 0
 	}
 	return freeBytes >= borrowedBytes/borrowingRatio
 }
@@ -132,7 +136,7 @@ func (m *Memory) grantLocked(class Class, selectWaiter func(*list.List) *list.El
 	for waiters := &m.pools[class].waiters; waiters.Len() > 0; {
 		element := selectWaiter(waiters)
 		w := element.Value.(*waiter)
-		if !m.fitsLocked(w.amount) {
+		if !m.fitsLocked(w.reservation.request.client, w.amount) {
 			return
 		}
 		waiters.Remove(element)

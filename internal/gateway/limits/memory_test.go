@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,7 @@ import (
 const testTotalBytes = 208 << 20
 
 func tryReserve(m *Memory, class Class, byteCount int) bool {
-	return m.NewRequest().NewReservation().TryReserve(Amount{Class: class, Bytes: byteCount})
+	return m.NewRequest("").NewReservation().TryReserve(Amount{Class: class, Bytes: byteCount})
 }
 
 // countMebibytes reserves all that class can get without a wait.
@@ -63,7 +64,7 @@ func TestFailedTryKeepsTheReservation(t *testing.T) {
 	m := NewMemory(testTotalBytes, func() int { return 0 })
 	countMebibytes(m, LargeRead)
 	small := Amount{Class: SmallOperation, Bytes: 1}
-	r := m.NewRequest().NewReservation()
+	r := m.NewRequest("").NewReservation()
 	if !r.TryReserve(small) || r.TryReserve(Amount{Class: LargeRead, Bytes: 1 << 20}) || r.Amount() != small {
 		t.Errorf("the reservation holds %v, expected %v", r.Amount(), small)
 	}
@@ -88,7 +89,7 @@ func TestRandomRequestsFinishWithinTheTotal(t *testing.T) {
 }
 
 func runRandomRequest(t *testing.T, m *Memory, random *rand.Rand, hasOversized bool) {
-	request := m.NewRequest()
+	request := m.NewRequest("")
 	ctx := t.Context()
 	if random.IntN(4) == 0 {
 		var cancel context.CancelFunc
@@ -129,5 +130,28 @@ func TestHeapLimitLeavesRoomUnderADataLimit(t *testing.T) {
 		if actual := ComputeHeapLimit(dataLimitBytes); actual != expected {
 			t.Errorf("ComputeHeapLimit(%d) is %d, expected %d", dataLimitBytes, actual, expected)
 		}
+	}
+}
+
+func TestClientThatFillsAClassDoesNotDelayAnother(t *testing.T) {
+	for _, class := range []Class{Upload, LargeRead} {
+		synctest.Test(t, func(t *testing.T) {
+			totalBytes := ComputeTotalBytes(DefaultHeapBytes)
+			m := NewMemory(totalBytes, func() int { return 3 << 20 })
+			amount := Amount{Class: class, Bytes: 4 << 20}
+			for range 60 {
+				go func() { _ = m.NewRequest("slow").NewReservation().Reserve(t.Context(), amount) }()
+			}
+			synctest.Wait()
+			if m.NewRequest("slow").NewReservation().TryReserve(amount) || !m.NewRequest("other").NewReservation().TryReserve(amount) {
+				t.Errorf("expected only the other client to get %v without a wait", class)
+			}
+			for index := range 100 {
+				m.NewRequest(strconv.Itoa(index)).NewReservation().TryReserve(amount)
+			}
+			if reservedBytes, _ := m.GetUsage(class); reservedBytes > class.GuaranteedBytes()+m.sharedBytes {
+				t.Errorf("many clients hold %d bytes of %v, which exceeds its guaranteed part and the shared memory", reservedBytes, class)
+			}
+		})
 	}
 }

@@ -8,12 +8,40 @@ import (
 // Request groups the reservations of one HTTP request.
 type Request struct {
 	memory        *Memory
+	client        *client
 	reservedBytes [ClassCount]int
 	isCutOff      bool // WatchTransfer has interrupted it
 }
 
-// NewRequest returns a request without reservations.
-func (m *Memory) NewRequest() *Request { return &Request{memory: m} }
+// NewRequest returns a request without reservations. clientName is that of its token.
+func (m *Memory) NewRequest(clientName string) *Request {
+	owner, isKnown := m.clients.Load(clientName)
+	if !isKnown {
+		owner, _ = m.clients.LoadOrStore(clientName, new(client))
+	}
+	return &Request{memory: m, client: owner.(*client)}
+}
+
+// client totals the reservations of the requests that have one token.
+type client struct{ reservedBytes [ClassCount]int }
+
+// isLightUserLocked reports whether c would hold no more than the class's guaranteed part. Such a client may take the
+// shared memory that borrowingRatio keeps free, and pass the waiters of others. So one client cannot starve another.
+func (c *client) isLightUserLocked(added Amount) bool {
+	return c.reservedBytes[added.Class]+added.Bytes <= added.Class.GuaranteedBytes()
+}
+
+// mayPassWaitersLocked reports whether r need not queue for amount behind the waiters of its class.
+func (r *Request) mayPassWaitersLocked(amount Amount) bool {
+	for element := r.memory.pools[amount.Class].waiters.Front(); element != nil; element = element.Next() {
+		w := element.Value.(*waiter)
+		other := w.reservation.request.client
+		if other == r.client || other.isLightUserLocked(w.amount) || !r.client.isLightUserLocked(amount) {
+			return false
+		}
+	}
+	return true
+}
 
 // Reservation is the memory for one value or one operation. One goroutine uses it at a time.
 type Reservation struct {
@@ -28,7 +56,7 @@ func (r *Request) NewReservation() *Reservation { return &Reservation{request: r
 func (r *Reservation) Amount() Amount { return r.amount }
 
 // TryReserve replaces what r holds by amount, if that needs no wait. Otherwise r is unchanged.
-// Only a reservation that grows within its class may pass the waiters of that class.
+// A reservation that grows within its class may always pass the waiters of that class.
 func (r *Reservation) TryReserve(amount Amount) bool {
 	if amount.Class == r.amount.Class && amount.Bytes <= r.amount.Bytes {
 		r.Shrink(amount.Bytes)
@@ -40,8 +68,8 @@ func (r *Reservation) TryReserve(amount Amount) bool {
 	previous := r.amount
 	r.setAmountLocked(Amount{})
 	isAdmitted := previous.Bytes > 0 && previous.Class == amount.Class
-	passesWaiters := !isAdmitted && m.pools[amount.Class].waiters.Len() > 0
-	if passesWaiters || !m.fitsLocked(amount) {
+	mustQueue := !isAdmitted && !r.request.mayPassWaitersLocked(amount)
+	if mustQueue || !m.fitsLocked(r.request.client, amount) {
 		r.setAmountLocked(previous)
 		return false
 	}
@@ -105,5 +133,6 @@ func (r *Reservation) setAmountLocked(amount Amount) {
 
 func (r *Request) addBytesLocked(class Class, byteCount int) {
 	r.reservedBytes[class] += byteCount
+	r.client.reservedBytes[class] += byteCount
 	r.memory.pools[class].reservedBytes += byteCount
 }

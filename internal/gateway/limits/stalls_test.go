@@ -14,7 +14,7 @@ func TestStalledOperationsAreInterruptedOnlyForAWaiterAndBeyondTheirShare(t *tes
 		operationCount := SmallOperation.GuaranteedBytes() / amount.Bytes
 		var interruptedCount atomic.Int64
 		for range operationCount {
-			reservation := m.NewRequest().NewReservation()
+			reservation := m.NewRequest("").NewReservation()
 			reservation.TryReserve(amount)
 			defer reservation.WatchOperation(func() { interruptedCount.Add(1) })(false)
 		}
@@ -22,7 +22,7 @@ func TestStalledOperationsAreInterruptedOnlyForAWaiterAndBeyondTheirShare(t *tes
 		if interruptedCount.Load() > 0 {
 			t.Errorf("%d operations were interrupted without a waiter", interruptedCount.Load())
 		}
-		go func() { _ = m.NewRequest().NewReservation().Reserve(t.Context(), amount) }()
+		go func() { _ = m.NewRequest("").NewReservation().Reserve(t.Context(), amount) }()
 		time.Sleep(time.Minute)
 		if int(interruptedCount.Load()) != operationCount/2 {
 			t.Errorf("%d of %d operations were interrupted for a waiter, expected half", interruptedCount.Load(), operationCount)
