@@ -78,6 +78,7 @@ func (l *mockLink) Repeat(_ uint64, _ time.Duration, repetition rpc.Repetition) 
 
 func (*mockLink) Connect()              {}
 func (*mockLink) State() rpc.LinkState  { return rpc.LinkLossy }
+func (*mockLink) IsRejected() bool      { return false }
 func (*mockLink) Flush()                {}
 func (*mockLink) Abort(error)           {}
 func (*mockLink) Close(context.Context) {}
@@ -154,5 +155,3 @@ func (f *fixture) requireValid(expected bool, situation string) {
 
 // formatAddress returns no host name, because the resolver's global state must not cross the boundary of a synctest bubble.
 func formatAddress(index int) string { return fmt.Sprintf("127.0.1.%d:1", index+1) }
-
-func (*mockLink) IsRejected() bool { return false }
