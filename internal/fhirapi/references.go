@@ -93,6 +93,11 @@ type storedReferences struct {
 func (l *List) newStoredReferences(e *entry) storedReferences {
 	references := storedReferences{baseURL: e.getBaseURL(), byServedText: map[string]string{}}
 	for _, other := range l.entries {
+		// A source's import looks for references only in its own entries and in those of clients.
+		hasOtherSource := e.stored.HasSource() && other.stored.HasSource() && e.getBaseURL() != other.getBaseURL()
+		if hasOtherSource && other.resourceType == medicationType {
+			continue
+		}
 		served := other.resourceType + "/" + other.id
 		// Import keeps a Medication in the list while it finds a reference to it, and it understands these two forms.
 		forms := []string{string(other.getName()), other.fullURL}
@@ -119,12 +124,12 @@ func (r storedReferences) convertToStored(served string) string {
 	return served
 }
 
-// checkMedications refuses a new reference to a Medication of this server unless the list has it, because no reader of
+// checkMedications refuses a new reference to a Medication of this server unless the list has it and keeps it, because no reader of
 // the list could tell the drug.
 func (r storedReferences) checkMedications(resource []byte) error {
 	for _, reference := range fhir.ListMedicationReferences(resource) {
 		if _, isKnown := r.byServedText[reference.Text]; !isKnown && (reference.IsLocal || reference.IsRequired) {
-			return newError(ErrInvalidResource, "the reference %.128q names no Medication of this list; "+
+			return newError(ErrInvalidResource, "the reference %.128q names no Medication that this resource can use; "+
 				"use medicationCodeableConcept or a contained Medication", reference.Text)
 		}
 	}

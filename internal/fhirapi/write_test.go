@@ -110,17 +110,22 @@ func TestWrittenReferencesAreServedAsSent(t *testing.T) {
 	record := newRecord(collidingEntries...)
 	north, south := getPrescription(t, record, 0), getPrescription(t, record, 1)
 	const path = "medicationReference.reference"
-	_, err := createResource(t, &record, string(north), "1")
+	created, err := createResource(t, &record, string(north), "1")
 	requireError(t, err, nil)
-	result, err := updateResource(t, &record, north, collectStrings(north, path)[0], collectStrings(south, path)[0],
+	changeOfDrug := []string{collectStrings(north, path)[0], collectStrings(south, path)[0]}
+	_, err = updateResource(t, &record, created.Resource.JSON, changeOfDrug...)
+	requireError(t, err, nil)
+	_, err = updateResource(t, &record, north, changeOfDrug...) // An import of south could remove that Medication.
+	requireError(t, err, ErrInvalidResource)
+	result, err := updateResource(t, &record, north,
 		`"intent"`, `"reasonReference":[{"reference":"Condition/1"},{"reference":"Condition/7.0123456789abcdef"}],"intent"`)
 	requireError(t, err, nil)
 	requireStrings(t, result.Resource.JSON, "reasonReference.reference", "Condition/1", "Condition/7.0123456789abcdef")
-	if actual, expected := listDrugs(t, record), []string{"insulin", "insulin", "warfarin"}; !slices.Equal(actual, expected) {
+	if actual, expected := listDrugs(t, record), []string{"warfarin", "insulin", "insulin"}; !slices.Equal(actual, expected) {
 		t.Errorf("the drugs are %q, expected %q", actual, expected)
 	}
 	requireStrings(t, record.Value, "entry.resource."+path,
-		"https://maskstore.invalid/south/Medication/1", "Medication/1/_history/2", "https://maskstore.invalid/north/Medication/1")
+		"Medication/1", "Medication/1/_history/2", "https://maskstore.invalid/south/Medication/1")
 }
 
 func TestInvalidUpdatesAreRefused(t *testing.T) {

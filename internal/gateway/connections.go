@@ -141,6 +141,16 @@ func (c *call) getConnection() *meteredConnection {
 	return connection
 }
 
+// usesTLS replaces the request's field TLS, which net/http does not set for a wrapped connection.
+func (c *call) usesTLS() bool {
+	connection := c.getConnection()
+	if connection == nil {
+		return false
+	}
+	_, isTLS := connection.Conn.(*tls.Conn)
+	return isTLS
+}
+
 // getConnectionContext returns a context that ends once c can get no response. An evicted request counts toward no limit, so it must not wait.
 func (c *call) getConnectionContext() context.Context {
 	if connection := c.getConnection(); connection != nil {

@@ -114,7 +114,7 @@ func (c *call) getFHIRBaseURL() (string, *problem) {
 		return "", problemInvalidRequest.withDetail("Host is %.64q, expected a host name or an address", c.request.Host)
 	}
 	scheme := "http://"
-	if c.request.TLS != nil || c.request.Header.Get("X-Forwarded-Proto") == "https" {
+	if c.usesTLS() || c.request.Header.Get("X-Forwarded-Proto") == "https" {
 		scheme = "https://"
 	}
 	return scheme + c.request.Host + strings.TrimSuffix(fhirPrefix, "/"), nil

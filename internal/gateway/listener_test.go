@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/pem"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -45,12 +47,17 @@ func TestHTTPS(t *testing.T) {
 	served := make(chan error)
 	go func() { served <- serveHTTP(ctx, listener, f.handler) }()
 
-	request, err := http.NewRequest(http.MethodGet, "https://"+listener.Addr().String()+openAPIPath, nil)
+	request, err := http.NewRequest(http.MethodGet, "https://"+listener.Addr().String()+fhirPrefix+"metadata", nil)
 	requireNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+testToken)
 	response, err := client.Do(request)
 	requireNoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
 	response.Body.Close()
+	if baseURL := `"https://` + listener.Addr().String() + `/fhir"`; !bytes.Contains(body, []byte(baseURL)) {
+		t.Errorf("the body is %.300s, expected the base URL %s", body, baseURL)
+	}
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("status is %d, expected 200", response.StatusCode)
 	}

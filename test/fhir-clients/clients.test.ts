@@ -43,8 +43,8 @@ function importChart(patientId: string, day: number, ...moreResources: Resource[
   ];
   const path = join(cluster.directory, `${patientId}-${day}.ndjson`);
   writeFileSync(path, resources.map((resource) => `${JSON.stringify(resource)}\n`).join(""));
-  const flags = ["--source", patientId, "--shared-patient-ids", "--complete", "--exported-at", `2026-01-0${day}T02:00:00Z`];
-  return cluster.runCommand("client", "import", ...flags, path);
+  const flags = ["--source", patientId, "--shared-patient-ids", "--complete", "--max-removals", "10"];
+  return cluster.runCommand("client", "import", ...flags, "--exported-at", `2026-01-0${day}T02:00:00Z`, path);
 }
 
 function requireSuccess(result: CommandResult): string {
@@ -169,6 +169,23 @@ for (const [patient, connect] of Object.entries(libraries)) {
       assert.partialDeepStrictEqual(medication, { code: { text: "apixaban" } });
       await requireError(pharmacy, pharmacy.updateResource({ ...prescription, status: "stopped" }), "forbidden");
       await requireError(pharmacy, pharmacy.searchResources("AllergyIntolerance", { patient }), "forbidden");
+    });
+
+    test("a renewed prescription keeps its drug after the source has removed the original", async () => {
+      const [original] = await library.searchResources("MedicationRequest", { patient, status: "active" });
+      const renewal = await library.createResource({ ...original, id: undefined, meta: undefined });
+      requireSuccess(importChart(patient, 3));
+      const active = await library.searchResources("MedicationRequest", { patient, status: "active" });
+      assert.deepEqual(active.map(({ id }) => id), [renewal.id]);
+      const medication = await library.readReference(active[0].medicationReference!.reference!);
+      assert.partialDeepStrictEqual(medication, { code: { text: "apixaban" } });
+    });
+
+    test("an incomplete list accepts an allergy, and stays an error", async () => {
+      const redacted = { ...newAllergy(patient, "unknown"), id: "3", meta: { security: [{ code: "REDACTED" }] } };
+      assert.equal(importChart(patient, 4, redacted).exitCode, 6);
+      await library.createResource(newAllergy(patient, "egg"));
+      await requireError(library, library.searchResources("AllergyIntolerance", { patient }), "incomplete_list");
     });
   });
 }
