@@ -143,9 +143,9 @@ func (l *simulatedLink) Abort(cause error) {
 func (*simulatedLink) State() rpc.LinkState           { return rpc.LinkConnected }
 func (*simulatedLink) Identity() (pki.Identity, bool) { return pki.Identity{}, false }
 
-func (*simulatedLink) IsRejected() bool { return false }
-func (*simulatedLink) Connect()                       {}
-func (*simulatedLink) Close(context.Context)          {}
+func (*simulatedLink) IsRejected() bool      { return false }
+func (*simulatedLink) Connect()              {}
+func (*simulatedLink) Close(context.Context) {}
 
 func (*simulatedLink) Repeat(uint64, time.Duration, rpc.Repetition) time.Duration { return 0 }
 
