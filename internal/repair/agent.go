@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/detection"
+	"pickett.example/maskstore/internal/repair/ownership"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 	"pickett.example/maskstore/internal/repair/terms"
@@ -44,13 +45,14 @@ type Options struct {
 }
 
 // Agent catches up every server that is not active, repairs active ones, and names those that lie.
-// Several agents work without coordination.
+// Several agents divide the partitions, but each polls every server, so that each can detect an old disk.
 type Agent struct {
 	*Replicator
 	detector  *detection.Detector
 	options   Options
 	logger    *slog.Logger
 	watches   map[string]*watch // by server ID; never iterated
+	roster    ownership.Roster
 	openRound *summaryRound
 	lastRound *summaryRound // the latest that has begun, until it ends
 	pace      task.Pacer    // of anti-entropy
@@ -111,6 +113,7 @@ func NewAgent(env remote.Environment, options Options) *Agent {
 // Run is the agent's main task. It returns when the environment stops.
 func (a *Agent) Run() {
 	a.env.Go(a.runAntiEntropy)
+	a.env.Go(a.runHeartbeats)
 	for a.env.Err() == nil {
 		for _, server := range remote.GetServers(a.env.Store().Map()) {
 			if watch := a.getWatch(server.ID); !watch.isRunning {
@@ -181,6 +184,7 @@ func (a *Agent) pollTerms(server cluster.Server) {
 	}
 	if a.terms == nil || a.terms.Map() != clusterMap {
 		a.terms = terms.NewKeeper(a.env, a.Caller, clusterMap)
+		a.terms.GetAdvanceDelay = func(partition uint32) time.Duration { return a.roster.GetAdvanceDelay(partition) }
 	}
 	a.terms.PollServer(server.ID)
 }

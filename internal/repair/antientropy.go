@@ -7,6 +7,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/ownership"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -21,22 +22,25 @@ const (
 
 var errNoProgress = errors.New("the summaries differ but the listings do not")
 
-// runAntiEntropy compares every partition once per interval.
+// runAntiEntropy compares the agent's own partitions once per interval, and those of other agents less often.
 func (a *Agent) runAntiEntropy() {
+	var sweepNumber uint64
 	for task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random())); a.env.Err() == nil; {
 		if clusterMap := a.env.Store().Map(); !clusterMap.UsesBallots() {
 			a.sweepOpenProposals(clusterMap)
 		}
-		a.sweepPartitions(a.env.Store().Map())
+		sweepNumber++
+		a.sweepPartitions(a.env.Store().Map(), ownership.GetSweepRankLimit(sweepNumber))
 		task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random()))
 	}
 }
 
 // sweepPartitions starts a repair of each active server whose summaries differ from their groups', and samples reads.
-func (a *Agent) sweepPartitions(clusterMap *cluster.Map) {
+func (a *Agent) sweepPartitions(clusterMap *cluster.Map, rankLimit int) {
+	owned, takenOver := a.roster.SelectPartitions(listAllPartitions(clusterMap), rankLimit)
 	differing := make([][]uint32, len(clusterMap.Servers)) // partitions, by server
 	var populated []uint32
-	for partition, row := range a.summarizeAll(clusterMap, nil) {
+	for partition, row := range a.summarizeInBatches(clusterMap, append(owned, takenOver...), nil) {
 		for member, server := range clusterMap.GetGroup(partition) {
 			if row.isOutvoted(member, clusterMap.Thresholds()) {
 				differing[server] = append(differing[server], partition)
@@ -63,7 +67,7 @@ func (a *Agent) sweepPartitions(clusterMap *cluster.Map) {
 // repairServer copies the records that an active server missed. It stops at the
 // first sign that copying has no effect, so a lying server costs little.
 func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) error {
-	copier := a.newCopier(clusterMap, server)
+	copier := a.newSharedCopier(clusterMap, server)
 	defer copier.close()
 	copier.isAntiEntropy = true
 	copyCount, idleScanCount := 0, 0
@@ -85,7 +89,9 @@ func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, par
 		return nil
 	}
 	slots := task.NewVariableSemaphore(a.env, func() int { return min(maxRepairScanCount, copier.scanSlots.GetLimit()) })
-	return task.RunEach(slots, task.RotateRandomly(a.env, partitions), func(partition uint32) error {
+	// The other agents' partitions come last, so that working owners have repaired them by then.
+	owned, takenOver := a.roster.SelectPartitions(task.RotateRandomly(a.env, partitions), a.roster.CountAgents())
+	return task.RunEach(slots, append(owned, takenOver...), func(partition uint32) error {
 		a.pace.Wait(a.env)
 		if err := copier.copyMissedRecords(partition, func() { a.pace.Wait(a.env) }, afterCopy); errors.Is(err, errTargetFailed) {
 			return err

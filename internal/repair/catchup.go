@@ -8,6 +8,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/ownership"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -39,6 +40,12 @@ type catchUp struct {
 
 	unfenced   []uint32      // joined partitions whose previous group may still answer under the old map
 	fallbackAt time.Duration // when recovering sources begin to count
+
+	takeover ownership.Takeover
+	// nextTakeoverAt spaces the retries of other agents' partitions, so that their rate does not grow with the agent count.
+	nextTakeoverAt  time.Duration
+	hasRunPass      bool   // some pass has found a partition that needed work
+	lastRecordCount uint64 // see recordWait
 }
 
 // run retries until it is canceled. The caller has already received bootID from the target.
@@ -47,6 +54,7 @@ func (c *catchUp) run() {
 	c.waitForForkFence()
 	readyAt := env.Now() + catchUpDelay
 	c.unfenced = GetJoinedPartitions(c.clusterMap, c.target.ID)
+	var delay time.Duration
 	for attempt := 0; !c.isCanceled && env.Err() == nil; attempt++ {
 		if c.fenceJoinedPartitions() {
 			readyAt = max(readyAt, env.Now()+catchUpDelay)
@@ -57,12 +65,57 @@ func (c *catchUp) run() {
 		startedAt := env.Now()
 		if attempt == 0 {
 			c.fallbackAt = startedAt + activeSourceTimeout
+		} else {
+			c.recordWait(delay)
 		}
-		if err := c.runPass(attempt); err != nil && !c.isCanceled && env.Err() == nil && attempt&(attempt-1) == 0 {
+		if err := c.runAttempt(attempt); err != nil && !c.isCanceled && env.Err() == nil && attempt&(attempt-1) == 0 {
 			c.agent.logger.Warn("catch-up is incomplete and will be retried", "server", c.target.ID, "attempt", attempt+1, "error", err)
 		}
-		readyAt = env.Now() + getRetryDelay(attempt, env.Now()-startedAt)
+		delay = getRetryDelay(attempt, env.Now()-startedAt)
+		readyAt = env.Now() + delay
 	}
+}
+
+// runAttempt runs a pass over the agent's own partitions, and then one over those that it has to take over.
+func (c *catchUp) runAttempt(attempt int) error {
+	env := c.agent.env
+	partitions := subtractPartitions(c.clusterMap.GetPartitionsOf(c.target.ID), c.unfenced)
+	owned, _ := c.agent.roster.SelectPartitions(partitions, 1)
+	err := c.runPass(owned, attempt)
+	if c.isCanceled || env.Now() < c.nextTakeoverAt {
+		return err
+	}
+	rankLimit := min(c.takeover.GetRankLimit(), c.agent.roster.CountAgents())
+	_, takenOver := c.agent.roster.SelectPartitions(partitions, rankLimit)
+	takeoverErr := c.runPass(takenOver, attempt)
+	c.nextTakeoverAt = env.Now() + time.Duration(rankLimit/2)*minRetryDelay
+	return errors.Join(err, takeoverErr)
+}
+
+// recordWait brings the takeover nearer. An agent that has had no work cannot tell how long the
+// others need, so its time counts only while the target gains no records.
+func (c *catchUp) recordWait(duration time.Duration) {
+	if !c.hasRunPass && c.agent.roster.CountAgents() > 1 {
+		if count := c.countUnfinishedRecords(); count != c.lastRecordCount {
+			c.lastRecordCount = count
+			return
+		}
+	}
+	c.takeover.RecordWait(duration)
+}
+
+// countUnfinishedRecords returns the records in the target's partitions that are not active, or 0 if it does not answer.
+func (c *catchUp) countUnfinishedRecords() (count uint64) {
+	reply, err := c.agent.Call(c.target, newSummarizeRequest(c.clusterMap, c.clusterMap.GetPartitionsOf(c.target.ID)))
+	if err != nil {
+		return 0
+	}
+	for _, summary := range reply.Control.Summaries {
+		if summary.State != wire.StateActive {
+			count += uint64(summary.RecordCount)
+		}
+	}
+	return count
 }
 
 // CatchUpServers runs an agent's catch-up of each of servers, from active sources only. It returns those that
@@ -113,7 +166,7 @@ func (a *Agent) catchUpOnce(server cluster.Server) error {
 		return errUnfenced
 	}
 	task.Sleep(a.env, catchUpDelay)
-	return c.runPass(maxDecisionDoublingCount)
+	return c.runPass(c.clusterMap.GetPartitionsOf(server.ID), maxDecisionDoublingCount)
 }
 
 // copyDuringWait copies what the target missed while it was down, until the wait ends.
@@ -121,7 +174,7 @@ func (a *Agent) catchUpOnce(server cluster.Server) error {
 func (c *catchUp) copyDuringWait() {
 	env := c.agent.env
 	deadline := env.Now() + catchUpDelay
-	partitions := c.clusterMap.GetPartitionsOf(c.target.ID)
+	partitions, _ := c.agent.roster.SelectPartitions(c.clusterMap.GetPartitionsOf(c.target.ID), 1)
 	var behind []uint32
 	rows, _ := c.agent.summarizeShared(c.clusterMap, partitions)
 	for index, row := range rows {
@@ -132,7 +185,7 @@ func (c *catchUp) copyDuringWait() {
 			}
 		}
 	}
-	copier := c.agent.newCopier(c.clusterMap, c.target)
+	copier := c.agent.newSharedCopier(c.clusterMap, c.target)
 	defer copier.close()
 	copier.skipsLargeValues = true // The first pass would repeat a transfer that outlasts the wait.
 	checkDeadline := func(wire.RecordID, wire.Version) error {
@@ -142,7 +195,7 @@ func (c *catchUp) copyDuringWait() {
 		return nil
 	}
 	_ = task.RunEach(copier.scanSlots, task.RotateRandomly(env, behind), func(partition uint32) error { // The passes copy the rest.
-		if err := checkDeadline(wire.RecordID{}, wire.Version{}); err != nil {
+		if err := checkDeadline(wire.RecordID{}, wire.Version{}); err != nil || !c.agent.roster.IsOwner(partition) {
 			return err
 		}
 		return copier.copyMissedRecords(partition, func() { c.getRefillBudget().waitForCopy(env, partition) }, checkDeadline)
@@ -185,10 +238,12 @@ func subtractPartitions(partitions, removed []uint32) []uint32 {
 	})
 }
 
-// runPass tries once to activate every partition and undecided record of the target.
-func (c *catchUp) runPass(attempt int) error {
+// runPass tries once to activate partitions, and their undecided records, on the target.
+func (c *catchUp) runPass(partitions []uint32, attempt int) error {
+	if len(partitions) == 0 {
+		return nil
+	}
 	startedAt := c.agent.env.Now()
-	partitions := subtractPartitions(c.clusterMap.GetPartitionsOf(c.target.ID), c.unfenced)
 	reply, err := c.agent.Call(c.target, newSummarizeRequest(c.clusterMap, partitions))
 	if err != nil {
 		return err
@@ -196,6 +251,8 @@ func (c *catchUp) runPass(attempt int) error {
 	if partitions = selectPartitions(partitions, reply, needsCatchUp); len(partitions) == 0 {
 		return nil
 	}
+	c.hasRunPass = true
+	defer func() { c.takeover.RecordPass(c.agent.env.Now() - startedAt) }()
 	ownSummaries := slices.DeleteFunc(reply.Control.Summaries, func(summary wire.Summary) bool { return isFullyActive(&summary) })
 	// On a slow link the targets get here seconds apart, and a round for each would multiply the transfer.
 	if c.agent.env.Now()-startedAt > remote.SilenceTimeout && c.agent.lastRound != nil {

@@ -49,7 +49,7 @@ type catchUpPass struct {
 
 func newCatchUpPass(catchUp *catchUp, attempt int) *catchUpPass {
 	return &catchUpPass{
-		copier: catchUp.agent.newCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp,
+		copier: catchUp.agent.newSharedCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp,
 		waitingScans: map[uint32]*scan{}, joinedScanEnded: catchUp.agent.env.NewSignal(),
 		readTimeout: min(decisionTimeout<<min(attempt, maxDecisionDoublingCount), remote.ValueTimeout),
 	}
@@ -125,7 +125,7 @@ func (p *catchUpPass) runScan(scan *scan) {
 
 // catchUpPartition brings each record of one partition up to date, or names it as undecided, and activates the partition.
 func (p *catchUpPass) catchUpPartition(scan *scan) error {
-	if p.catchUp.isSinglePass && p.isActiveByNow(scan.partition) {
+	if p.isLeftToOthers(scan.partition) {
 		return nil
 	}
 	var unresolved unresolvedRecords
@@ -159,7 +159,16 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 	return p.activate(wire.ControlRequest{Partitions: []uint32{scan.partition}, Undecided: unresolved.undecided})
 }
 
-// isActiveByNow spares a command on a slow link the listings of a partition that an agent has finished during the pass.
+// isLeftToOthers reports whether, since the pass began, partition has gone to a new agent or its owner has finished it.
+func (p *catchUpPass) isLeftToOthers(partition uint32) bool {
+	roster := p.catchUp.agent.roster
+	if !roster.IsAmongFirst(p.catchUp.takeover.GetRankLimit(), partition) {
+		return true
+	}
+	hasOtherOwner := p.catchUp.isSinglePass || !roster.IsOwner(partition)
+	return hasOtherOwner && p.isActiveByNow(partition)
+}
+
 func (p *catchUpPass) isActiveByNow(partition uint32) bool {
 	reply, err := p.Call(p.target, newSummarizeRequest(p.clusterMap, []uint32{partition}))
 	return err == nil && isFullyActive(&reply.Control.Summaries[0])

@@ -29,6 +29,7 @@ type Statistics struct {
 	CopiedRecordCount       uint64
 	ActivatedPartitionCount uint64
 	RemovedVersionCount     uint64
+	AgentCount              int // in this agent's roster
 	ActiveServerCount       int
 	RecoveringServerCount   int
 	UnreachableServerCount  int
@@ -63,6 +64,7 @@ func (a *Agent) GetReport() Report {
 // GetStatistics runs in a task.
 func (a *Agent) GetStatistics() Statistics {
 	statistics := Statistics{CopiedRecordCount: a.copiedRecordCount, ActivatedPartitionCount: a.activatedPartitionCount, RemovedVersionCount: a.removedVersionCount}
+	statistics.AgentCount = a.roster.CountAgents()
 	for _, server := range a.env.Store().Map().Servers {
 		switch status := a.getWatch(server.ID).status; {
 		case status == nil:

@@ -84,19 +84,33 @@ func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint
 
 // summarizeAll iterates over the rows of all partitions, which it requests in batches. isSufficient may be nil.
 func (r *Replicator) summarizeAll(clusterMap *cluster.Map, isSufficient rowCondition) iter.Seq2[uint32, summaryRow] {
+	return r.summarizeInBatches(clusterMap, listAllPartitions(clusterMap), isSufficient)
+}
+
+// summarizeInBatches is summarizeAll for the given partitions.
+func (r *Replicator) summarizeInBatches(
+	clusterMap *cluster.Map, partitions []uint32, isSufficient rowCondition,
+) iter.Seq2[uint32, summaryRow] {
 	return func(yield func(uint32, summaryRow) bool) {
-		for first := 0; first < clusterMap.PartitionCount && r.env.Err() == nil; first += summaryBatchSize {
-			partitions := make([]uint32, min(summaryBatchSize, clusterMap.PartitionCount-first))
-			for index := range partitions {
-				partitions[index] = uint32(first + index)
+		for batch := range slices.Chunk(partitions, summaryBatchSize) {
+			if r.env.Err() != nil {
+				return
 			}
-			for index, row := range r.collectSummaries(clusterMap, partitions, isSufficient, nil) {
-				if !yield(partitions[index], row) {
+			for index, row := range r.collectSummaries(clusterMap, batch, isSufficient, nil) {
+				if !yield(batch[index], row) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func listAllPartitions(clusterMap *cluster.Map) []uint32 {
+	partitions := make([]uint32, clusterMap.PartitionCount)
+	for index := range partitions {
+		partitions[index] = uint32(index)
+	}
+	return partitions
 }
 
 func isFullyActive(summary *wire.Summary) bool {

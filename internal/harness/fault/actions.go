@@ -41,6 +41,9 @@ func NeedsProcess(kind string) bool { return kind == Lie || kind == Pause }
 // NeedsChildProcess reports whether the kind of fault acts through a ChildProcess, and ends with a restart.
 func NeedsChildProcess(kind string) bool { return kind == Kill || kind == Rollback || kind == Wipe }
 
+// NeedsAgents reports whether the kind of fault acts on repair agents that this process started.
+func NeedsAgents(kind string) bool { return kind == KillAgents || kind == PauseAgents }
+
 func (e *Event) getCondition() network.Condition {
 	switch e.Kind {
 	case Loss:
@@ -63,9 +66,9 @@ func (e *Event) beginOnProcess(process Process) error {
 	switch e.Kind {
 	case Lie:
 		return process.SetBehavior(byzantine.Behavior(e.Behavior))
-	case Pause:
+	case Pause, PauseAgents:
 		return process.Pause()
-	case Kill:
+	case Kill, KillAgents:
 		return process.(ChildProcess).Kill()
 	case Wipe:
 		return removeData(process.(ChildProcess))
@@ -79,9 +82,9 @@ func (e *Event) endOnProcess(process Process) error {
 	switch e.Kind {
 	case Lie:
 		return process.SetBehavior(byzantine.Honest)
-	case Pause:
+	case Pause, PauseAgents:
 		return process.Resume()
-	case Kill, Wipe:
+	case Kill, KillAgents, Wipe:
 		return process.(ChildProcess).Start()
 	case Rollback:
 		return restoreSnapshot(process.(ChildProcess))

@@ -26,6 +26,7 @@ const RecoveryTimeout = 3 * time.Minute
 type Injector struct {
 	Map       *cluster.Map
 	Processes map[int]Process // by server index
+	Agents    []ChildProcess
 	Network   *network.Network
 	// CrashWriter starts a write, and stops its client when ctx ends.
 	CrashWriter func(ctx context.Context, random *rand.Rand) error
@@ -69,7 +70,7 @@ func (i *Injector) EndPermanentFaults() error {
 	var errs []error
 	for _, event := range i.GetEvents() {
 		if event.End == Forever && NeedsProcess(event.Kind) {
-			errs = append(errs, i.applyToServers(&event, network.Condition{}, event.endOnProcess))
+			errs = append(errs, i.applyToTargets(&event, network.Condition{}, event.endOnProcess))
 		}
 	}
 	return errors.Join(errs...)
@@ -100,13 +101,13 @@ func (i *Injector) runEvent(ctx context.Context, event Event) error {
 		return err
 	}
 	i.countLies(&event, 1)
-	if err := i.applyToServers(&event, event.getCondition(), event.beginOnProcess); err != nil || event.End == Forever {
+	if err := i.applyToTargets(&event, event.getCondition(), event.beginOnProcess); err != nil || event.End == Forever {
 		return err
 	}
 	// A canceled run still ends the fault, so that it leaves no server paused.
 	canceledErr := timer.SleepUntil(ctx, i.Start.Add(event.End))
 	event.End = time.Since(i.Start)
-	if err := i.applyToServers(&event, network.Condition{}, event.endOnProcess); err != nil || canceledErr != nil {
+	if err := i.applyToTargets(&event, network.Condition{}, event.endOnProcess); err != nil || canceledErr != nil {
 		return cmp.Or(err, canceledErr)
 	}
 	i.countLies(&event, -1)
@@ -122,9 +123,15 @@ func (i *Injector) runEvent(ctx context.Context, event Event) error {
 	return nil
 }
 
-// applyToServers acts on all servers of event at once.
-func (i *Injector) applyToServers(event *Event, condition network.Condition, act func(Process) error) error {
+// applyToTargets acts on all servers and agents of event at once.
+func (i *Injector) applyToTargets(event *Event, condition network.Condition, act func(Process) error) error {
+	if len(event.Agents) > 0 && (slices.Min(event.Agents) < 0 || slices.Max(event.Agents) >= len(i.Agents)) {
+		return fmt.Errorf("fault %q has agents %v, but the harness has started %d", event.Label, event.Agents, len(i.Agents))
+	}
 	var group errgroup.Group
+	for _, agent := range event.Agents {
+		group.Go(func() error { return act(i.Agents[agent]) })
+	}
 	for _, server := range event.ServerIndexes {
 		switch process := i.Processes[server]; {
 		case event.Kind == Bandwidth && i.Network != nil:

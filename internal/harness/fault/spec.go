@@ -18,6 +18,8 @@ const (
 	Lie              = "lie"
 	Kill             = "kill"
 	Pause            = "pause"
+	KillAgents       = "kill-agents"
+	PauseAgents      = "pause-agents"
 	Cut              = "cut"
 	CutRequests      = "cut-requests"
 	CutReplies       = "cut-replies"
@@ -57,7 +59,7 @@ var injectedKinds = []string{Lie, Kill, Pause, Cut, CutRequests, CutReplies, Slo
 var packetKinds = []string{Loss, UDPLoss, Duplicate, Reorder, BlockUDP, BlockUDPRequests, BlockUDPReplies}
 
 // untargetedKinds need no server, and are never drawn at random.
-var untargetedKinds = []string{CrashedWriters, RestartClients, StartClients, AdminCommand, AgentCommand, Mark}
+var untargetedKinds = []string{CrashedWriters, RestartClients, StartClients, AdminCommand, AgentCommand, KillAgents, PauseAgents, Mark}
 
 // Spec is a timed fault. Times are relative to the start of the run, warm-up included.
 type Spec struct {
@@ -72,6 +74,7 @@ type Spec struct {
 	Target  string `toml:"target"`
 	// HotMembers are indexes into the group of the first key. AddHotMembers turns them into Servers.
 	HotMembers []int `toml:"hot_members"`
+	Agents     []int `toml:"agents"` // indexes of repair agents
 
 	Behavior          string        `toml:"behavior"`
 	Delay             load.Duration `toml:"delay"`
@@ -136,6 +139,9 @@ func (s *Spec) Normalize() error {
 	if isCommand != (s.Command != "") {
 		errs = append(errs, fmt.Errorf("kind %q has command %q, expected one if and only if the kind ends in -command",
 			s.Kind, s.Command))
+	}
+	if NeedsAgents(s.Kind) != (len(s.Agents) > 0) {
+		errs = append(errs, fmt.Errorf("kind %q has agents %v, expected some if and only if the kind ends in -agents", s.Kind, s.Agents))
 	}
 	if s.Every.Duration > 0 {
 		errs = append(errs, load.CheckRange("duration (at most every)", s.Duration.Duration, time.Millisecond, s.Every.Duration))

@@ -25,24 +25,24 @@ const (
 // behaviorFileName is the file, beside a server's pid file, that switches its behavior.
 const behaviorFileName = "behavior"
 
-// childServer is a server of a cluster that the harness started.
-type childServer struct {
+// childDaemon is a server or repair agent of a cluster that the harness started.
+type childDaemon struct {
 	*devcluster.Process
 	liarCommand []string // nil for a server that runs the product binary
 	isKilled    atomic.Bool
 }
 
-func (s *childServer) getBehaviorFile() string {
+func (s *childDaemon) getBehaviorFile() string {
 	return filepath.Join(filepath.Dir(s.ConfigPath), behaviorFileName)
 }
 
-func (s *childServer) SetBehavior(behavior byzantine.Behavior) error {
+func (s *childDaemon) SetBehavior(behavior byzantine.Behavior) error {
 	return byzantine.WriteBehaviorFile(s.getBehaviorFile(), behavior)
 }
 
-func (s *childServer) GetDataDirectory() string { return s.DataDirectory }
+func (s *childDaemon) GetDataDirectory() string { return s.DataDirectory }
 
-func (s *childServer) Start() error {
+func (s *childDaemon) Start() error {
 	defer s.isKilled.Store(false)
 	if s.liarCommand == nil {
 		return s.Process.Start()
@@ -51,7 +51,7 @@ func (s *childServer) Start() error {
 }
 
 // Kill fails if the server has exited by itself, which a restart would otherwise hide.
-func (s *childServer) Kill() error {
+func (s *childDaemon) Kill() error {
 	if !s.isKilled.Swap(true) {
 		if err := checkIsRunning(s.Process); err != nil {
 			return err
@@ -70,7 +70,8 @@ func checkIsRunning(process *devcluster.Process) error {
 // localCluster is a cluster of child processes, without a gateway.
 type localCluster struct {
 	*devcluster.Cluster
-	servers            []*childServer
+	servers            []*childDaemon
+	agents             []*childDaemon
 	temporaryDirectory string
 }
 
@@ -84,7 +85,8 @@ func createLocalCluster(spec scenario.Cluster, options Options) (_ *localCluster
 	}
 	c.Cluster, err = devcluster.Open(devcluster.Options{
 		Directory: directory, BinaryPath: options.BinaryPath, ServerCount: spec.ServerCount, SiteCount: spec.SiteCount,
-		Faults: spec.Faults, GroupSize: spec.GroupSize, PartitionCount: spec.PartitionCount, OmitsBallots: !spec.UsesBallots(),
+		RepairAgentCount: spec.AgentCount,
+		Faults:           spec.Faults, GroupSize: spec.GroupSize, PartitionCount: spec.PartitionCount, OmitsBallots: !spec.UsesBallots(),
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.temporaryDirectory))
@@ -96,7 +98,7 @@ func createLocalCluster(spec scenario.Cluster, options Options) (_ *localCluster
 func (c *localCluster) start(ctx context.Context, e *experiment, harnessPath string) (map[int]fault.Process, error) {
 	processes := map[int]fault.Process{}
 	for _, process := range c.Servers {
-		server := &childServer{Process: process}
+		server := &childDaemon{Process: process}
 		index, _ := e.clusterMap.FindServer(process.ID)
 		if e.mayLie(index) {
 			server.liarCommand = []string{
@@ -113,6 +115,7 @@ func (c *localCluster) start(ctx context.Context, e *experiment, harnessPath str
 		if err := agent.Start(); err != nil {
 			return nil, err
 		}
+		c.agents = append(c.agents, &childDaemon{Process: agent})
 	}
 	if err := c.waitUntilAllActive(ctx); err != nil {
 		return nil, err
@@ -150,13 +153,10 @@ func (c *localCluster) listProcesses() map[string][]int {
 // checkProcesses fails if a daemon exited that no fault killed.
 func (c *localCluster) checkProcesses() error {
 	var errs []error
-	for _, server := range c.servers {
-		if !server.isKilled.Load() {
-			errs = append(errs, checkIsRunning(server.Process))
+	for _, daemon := range slices.Concat(c.servers, c.agents) {
+		if !daemon.isKilled.Load() {
+			errs = append(errs, checkIsRunning(daemon.Process))
 		}
-	}
-	for _, agent := range c.RepairAgents {
-		errs = append(errs, checkIsRunning(agent))
 	}
 	return errors.Join(errs...)
 }

@@ -32,6 +32,7 @@ type Scenario struct {
 type Cluster struct {
 	ServerCount    int   `toml:"servers"`
 	SiteCount      int   `toml:"sites"`
+	AgentCount     int   `toml:"agents"`
 	Faults         *int  `toml:"faults"`
 	GroupSize      int   `toml:"group_size"`
 	PartitionCount int   `toml:"partitions"`

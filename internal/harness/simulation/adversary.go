@@ -73,6 +73,8 @@ func (a *adversary) handleCall(c *call) {
 		reply.Terms = a.inventTerms(c, selected)
 	case request.Minimum.IsExclusive():
 		reply = a.answerWriter(c, selected)
+	case kind == wire.KindHeartbeat:
+		reply.AgentIDs = a.inventAgentIDs()
 	case kind == wire.KindStatus:
 		reply.Map = request.Map
 	case kind == wire.KindMark || kind == wire.KindRemove:
@@ -104,6 +106,15 @@ func (a *adversary) handleCall(c *call) {
 	if request.Kind != wire.KindCommit {
 		c.Respond(reply)
 	}
+}
+
+// inventAgentIDs omits every real agent.
+func (a *adversary) inventAgentIDs() []wire.AgentID {
+	ids := make([]wire.AgentID, drawElement(a.random, 0, 1, 100))
+	for index := range ids {
+		ids[index] = wire.AgentID(index + 1)
+	}
+	return ids
 }
 
 // feignRecovery makes the agents treat a liar as a target, and turn to recovering sources sooner.

@@ -65,7 +65,7 @@ func (s *simulation) drawRun() *run {
 	if len(s.selectServers(func(other *server) bool { return other.isByzantine })) == s.thresholds.Faults {
 		r.agentOptions.Positions = positionTable{}
 	}
-	for range drawElement(s.random, 1, 1, 2) {
+	for range drawElement(s.random, 1, 1, 2+int(s.seed%3)) {
 		s.startAgent(r.agentOptions)
 	}
 	s.counts[fmt.Sprintf("seeds: b=%d n=%d", s.thresholds.Faults, s.thresholds.GroupSize)]++

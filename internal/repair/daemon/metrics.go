@@ -10,6 +10,7 @@ import (
 
 var (
 	serversMetric   = newMetric("servers", "Servers by their state at the last poll.", "state")
+	agentsMetric    = newMetric("agents", "Agents among which this one divides the partitions, including itself.")
 	quorumMetric    = newMetric("partitions_below_quorum", "Partitions with fewer active members than the write quorum.")
 	copiedMetric    = newMetric("copied_records_total", "Versions stored on servers that lacked them.")
 	removedMetric   = newMetric("removed_versions_total", "Abandoned versions named in accepted Remove requests.")
@@ -42,6 +43,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	var statistics repair.Statistics
 	var belowQuorumCount int
 	c.RunTask(func() { statistics, belowQuorumCount = c.agent.GetStatistics(), c.agent.CountPartitionsBelowQuorum() })
+	sendGauge(agentsMetric, statistics.AgentCount)
 	sendGauge(quorumMetric, belowQuorumCount)
 	sendGauge(serversMetric, statistics.ActiveServerCount, "active")
 	sendGauge(serversMetric, statistics.RecoveringServerCount, "recovering")

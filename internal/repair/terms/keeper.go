@@ -17,6 +17,9 @@ const batchDelay = 10 * time.Millisecond
 // Each partition proceeds as soon as enough of its own members have answered, and each server has at most one
 // outstanding request, which covers all its partitions. So a silent, slow or lying server delays no other.
 type Keeper struct {
+	// GetAdvanceDelay returns how long to leave a necessary advance to other agents. By default that is 0.
+	GetAdvanceDelay func(partition uint32) time.Duration
+
 	env        remote.Environment
 	caller     *remote.Caller
 	clusterMap *cluster.Map
@@ -35,9 +38,10 @@ type Keeper struct {
 func NewKeeper(env remote.Environment, caller *remote.Caller, clusterMap *cluster.Map) *Keeper {
 	k := &Keeper{
 		env: env, caller: caller, clusterMap: clusterMap, hasWork: env.NewSignal(),
-		rules:      rules{Thresholds: clusterMap.Thresholds(), minTerm: clusterMap.Recovery.MinTerm()},
-		partitions: make([]partition, clusterMap.PartitionCount),
-		servers:    make([]server, len(clusterMap.Servers)),
+		GetAdvanceDelay: func(uint32) time.Duration { return 0 },
+		rules:           rules{Thresholds: clusterMap.Thresholds(), minTerm: clusterMap.Recovery.MinTerm()},
+		partitions:      make([]partition, clusterMap.PartitionCount),
+		servers:         make([]server, len(clusterMap.Servers)),
 	}
 	for index, description := range clusterMap.Servers {
 		k.servers[index] = server{Server: description, batchSize: initialBatchSize}
@@ -90,7 +94,7 @@ func (k *Keeper) run() {
 		}
 		for _, p := range k.changed {
 			p.isQueued = false
-			if isDeferred := p.updatePlan(k.rules, now); isDeferred {
+			if isDeferred := p.updatePlan(k.rules, now, k.GetAdvanceDelay(p.index)); isDeferred {
 				deferred = append(deferred, p)
 				retryAt = min(retryAt, p.nextAdvanceAt)
 			}

@@ -26,6 +26,7 @@ type partition struct {
 	nextTerm      uint64 // the term to send to each member that has a lower one
 	completeTerm  uint64 // the highest term that a write quorum has reported
 	nextAdvanceAt time.Duration
+	isDeferred    bool // an advance is necessary, and waits for nextAdvanceAt
 	isQueued      bool // Keeper.changed has the partition
 }
 
@@ -87,7 +88,8 @@ func (p *partition) appendReports(reports []wire.TermReport, after requestNumber
 }
 
 // updatePlan derives the floors and the next term from the reports. It reports whether an advance has to wait.
-func (p *partition) updatePlan(r rules, now time.Duration) (isDeferred bool) {
+// An advance starts once it has been necessary for delay.
+func (p *partition) updatePlan(r rules, now, delay time.Duration) (isDeferred bool) {
 	var buffer [quorum.MaxGroupSize]wire.TermReport
 	current := r.measureProgress(p.appendReports(buffer[:0], 0))
 	target := current.vouched
@@ -102,12 +104,16 @@ func (p *partition) updatePlan(r rules, now time.Duration) (isDeferred bool) {
 		target = max(target, m.floor)
 	}
 	if target > max(p.target, current.vouched) {
+		if !p.isDeferred {
+			p.nextAdvanceAt = max(p.nextAdvanceAt, now+delay)
+		}
 		isDeferred = now < p.nextAdvanceAt
 		if !isDeferred {
 			p.target = target
 			p.nextAdvanceAt = now + advanceInterval
 		}
 	}
+	p.isDeferred = isDeferred
 	p.nextTerm = current.selectNextTerm(p.target)
 	p.completeTerm = current.complete
 	return isDeferred

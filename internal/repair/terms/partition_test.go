@@ -16,7 +16,7 @@ func TestMemberThatAlwaysClaimsTheNextTermCausesOneAdvanceASecond(t *testing.T) 
 			p.members[index] = member{partition: &p, reportedBy: 1, report: wire.TermReport{State: wire.TermFloored, Term: p.nextTerm}}
 		}
 		p.members[0].report.Term++
-		p.updatePlan(rules{defaultThresholds, wire.FirstTerm}, now)
+		p.updatePlan(rules{defaultThresholds, wire.FirstTerm}, now, 0)
 	}
 	if advanceCount := p.nextTerm - wire.FirstTerm; advanceCount != seconds {
 		t.Errorf("%d advances in %d s, expected one a second", advanceCount, seconds)
