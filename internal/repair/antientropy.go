@@ -78,12 +78,20 @@ func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, par
 			}
 		}
 	}
-	afterCopy := func(record wire.RecordID, version wire.Version) error {
+	copyRecord := func(found difference) error {
+		a.pace.Wait(a.env)
+		version, err := copier.copyRecord(found.record)
+		if err == nil && !clusterMap.UsesBallots() {
+			version, err = copier.spreadPartialWrites(found, version)
+		}
+		if err != nil {
+			return err
+		}
 		idleScanCount = 0
 		if copyCount++; copyCount&(copyCount-1) != 0 {
 			return nil
 		}
-		if err := a.detector.VerifyStore(clusterMap, server, record, version); err != nil {
+		if err := a.detector.VerifyStore(clusterMap, server, found.record, version); err != nil {
 			return fmt.Errorf("%w: %w", errTargetFailed, err)
 		}
 		return nil
@@ -93,7 +101,7 @@ func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, par
 	owned, takenOver := a.roster.SelectPartitions(task.RotateRandomly(a.env, partitions), a.roster.CountAgents())
 	return task.RunEach(slots, append(owned, takenOver...), func(partition uint32) error {
 		a.pace.Wait(a.env)
-		if err := copier.copyMissedRecords(partition, func() { a.pace.Wait(a.env) }, afterCopy); errors.Is(err, errTargetFailed) {
+		if err := copier.copyMissedRecords(partition, copyRecord); errors.Is(err, errTargetFailed) {
 			return err
 		}
 		if idleScanCount++; idleScanCount > maxIdleScanCount {

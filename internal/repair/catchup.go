@@ -18,6 +18,8 @@ const (
 	catchUpDelay = quorum.AckWindow + quorum.AckWindow/10
 	// activeSourceTimeout is how long active sources get to decide before recovering ones count too.
 	activeSourceTimeout = time.Second
+	// earlyCopyTimeout is how long the first pass waits for the copies that began before it.
+	earlyCopyTimeout = time.Second
 
 	minRetryDelay = activeSourceTimeout / 2
 	maxRetryDelay = 10 * time.Second
@@ -40,6 +42,8 @@ type catchUp struct {
 
 	unfenced   []uint32      // joined partitions whose previous group may still answer under the old map
 	fallbackAt time.Duration // when recovering sources begin to count
+	// earlyCopiesEnded is nil unless copyDuringWait has begun to copy records, and still runs.
+	earlyCopiesEnded task.Signal
 
 	takeover ownership.Takeover
 	// nextTakeoverAt spaces the retries of other agents' partitions, so that their rate does not grow with the agent count.
@@ -59,7 +63,9 @@ func (c *catchUp) run() {
 		if c.fenceJoinedPartitions() {
 			readyAt = max(readyAt, env.Now()+catchUpDelay)
 		}
-		if task.Sleep(env, readyAt-env.Now()); c.isCanceled {
+		task.Sleep(env, readyAt-env.Now())
+		c.waitForEarlyCopies()
+		if c.isCanceled {
 			return
 		}
 		startedAt := env.Now()
@@ -188,18 +194,40 @@ func (c *catchUp) copyDuringWait() {
 	copier := c.agent.newSharedCopier(c.clusterMap, c.target)
 	defer copier.close()
 	copier.skipsLargeValues = true // The first pass would repeat a transfer that outlasts the wait.
-	checkDeadline := func(wire.RecordID, wire.Version) error {
+	checkDeadline := func() error {
 		if c.isCanceled || env.Now() >= deadline {
 			return errCanceled
 		}
 		return nil
 	}
+	beforeCopy := func(partition uint32) error {
+		if c.earlyCopiesEnded == nil {
+			c.earlyCopiesEnded = env.NewSignal()
+		}
+		c.getRefillBudget().waitForCopy(env, partition)
+		return checkDeadline()
+	}
 	_ = task.RunEach(copier.scanSlots, task.RotateRandomly(env, behind), func(partition uint32) error { // The passes copy the rest.
-		if err := checkDeadline(wire.RecordID{}, wire.Version{}); err != nil || !c.agent.roster.IsOwner(partition) {
+		if err := checkDeadline(); err != nil || !c.agent.roster.IsOwner(partition) {
 			return err
 		}
-		return copier.copyMissedRecords(partition, func() { c.getRefillBudget().waitForCopy(env, partition) }, checkDeadline)
+		return copier.copyMissedRecords(partition, func(found difference) error {
+			if err := beforeCopy(partition); err != nil {
+				return err
+			}
+			return copier.copyDifference(found)
+		})
 	})
+	if c.earlyCopiesEnded != nil {
+		c.earlyCopiesEnded.Notify()
+		c.earlyCopiesEnded = nil
+	}
+}
+
+// waitForEarlyCopies gives the last copies of copyDuringWait a moment to arrive, because a pass would repeat them.
+func (c *catchUp) waitForEarlyCopies() {
+	env := c.agent.env
+	task.WaitUntil(env, c.earlyCopiesEnded, env.Now()+earlyCopyTimeout, func() bool { return c.earlyCopiesEnded == nil })
 }
 
 func (c *catchUp) getRefillBudget() *refillBudget { return &c.agent.getWatch(c.target.ID).refills }

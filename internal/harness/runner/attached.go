@@ -99,6 +99,9 @@ func (e *experiment) attachDaemons(directory string) (map[int]fault.Process, usa
 
 // checkJoinedFaults rejects the faults that need a cluster that the harness started.
 func (e *experiment) checkJoinedFaults() error {
+	if e.hasFault(fault.NeedsAgents) {
+		return fmt.Errorf("scenario %s has faults of repair agents, which need a cluster that the harness starts", e.Name)
+	}
 	if e.RandomFaults.Concurrency > 0 || e.hasFault(fault.NeedsChildProcess) {
 		return fmt.Errorf("scenario %s has random, %s, %s or %s faults, which need a cluster that the harness starts; use kind %q for a fault that something else causes",
 			e.Name, fault.Kill, fault.Rollback, fault.Wipe, fault.Mark)
