@@ -15,7 +15,8 @@ func newRepairCommand() *cobra.Command {
 change, copies the writes that a server missed, and names servers that forge replies.
 
 No server answers clients until an agent has activated it. Run two or more agents,
-never on a storage server. They keep no data and need no coordination.`,
+never on a storage server. They keep no records, find each other through the servers,
+and divide the work.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			configuration, err := loadConfig(command, config.LoadRepair)

@@ -102,7 +102,7 @@ func (a *Agent) removeMarkedVersions(clusterMap *cluster.Map, server cluster.Ser
 	if r.mark == nil {
 		return nil
 	}
-	a.pace.Wait(a.env)
+	a.getWatch(server.ID).pace.Wait(a.env)
 	scan := a.newScan(clusterMap, clusterMap.GetPartition(r.record), &server)
 	scan.cursor, scan.pageSize, scan.awaitsAll = r.record, 1, true
 	page, err := scan.readPage()

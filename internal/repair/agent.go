@@ -55,7 +55,6 @@ type Agent struct {
 	roster    ownership.Roster
 	openRound *summaryRound
 	lastRound *summaryRound // the latest that has begun, until it ends
-	pace      task.Pacer    // of anti-entropy
 	proposals proposalTracker
 	forkFence forkFence
 	terms     *terms.Keeper // that of the last map with ballots, or nil
@@ -86,6 +85,8 @@ type watch struct {
 	acceptance *wire.ControlRequest
 
 	openProposals []wire.ListEntry // of the last poll
+	pace          task.Pacer       // of anti-entropy
+	backlog       backlogEstimate  // of the latest anti-entropy sweep
 	isRepairing   bool
 	removalQueue  removalQueue
 }
@@ -102,7 +103,6 @@ func NewAgent(env remote.Environment, options Options) *Agent {
 		options:    options,
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		watches:    map[string]*watch{},
-		pace:       task.Pacer{Interval: time.Second / antiEntropyRate},
 	}
 	if options.Positions != nil {
 		agent.CheckReply = agent.checkSource

@@ -3,17 +3,17 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/ownership"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
-	// antiEntropyRate bounds the partitions listed plus the records copied, per second and agent.
-	antiEntropyRate = 1000
+	// antiEntropyRate bounds the partitions listed plus the records copied, per second and server. The agents share it.
+	antiEntropyRate = 4000
 	// maxRepairScanCount bounds the concurrent scans for one active server.
 	maxRepairScanCount = 8
 	// maxIdleScanCount consecutive scans without a missed record end a repair: the server's summaries are wrong.
@@ -51,7 +51,12 @@ func (a *Agent) sweepPartitions(clusterMap *cluster.Map, rankLimit int) {
 		}
 	}
 	for index, server := range clusterMap.Servers {
-		if watch := a.getWatch(server.ID); len(differing[index]) > 0 && !watch.isRepairing {
+		watch := a.getWatch(server.ID)
+		if watch.isRepairing {
+			continue
+		}
+		watch.backlog = backlogEstimate{}
+		if len(differing[index]) > 0 {
 			watch.isRepairing = true
 			a.env.Go(func() {
 				if err := a.repairServer(clusterMap, server, differing[index]); err != nil {
@@ -64,49 +69,91 @@ func (a *Agent) sweepPartitions(clusterMap *cluster.Map, rankLimit int) {
 	a.sampleServers(clusterMap, populated)
 }
 
-// repairServer copies the records that an active server missed. It stops at the
+// serverRepair copies the records that one active server has missed. It stops at the
 // first sign that copying has no effect, so a lying server costs little.
+type serverRepair struct {
+	*copier
+	agent         *Agent
+	watch         *watch
+	copyCount     int
+	idleScanCount int
+}
+
 func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) error {
-	copier := a.newSharedCopier(clusterMap, server)
-	defer copier.close()
-	copier.isAntiEntropy = true
-	copyCount, idleScanCount := 0, 0
-	copier.reportExcluded = func(excluded []excludedVersions) {
-		for _, found := range excluded {
-			if a.trackExcludedVersions(server, found) {
-				idleScanCount-- // Each record pays for one scan, and the removal queue limits their number.
-			}
-		}
-	}
-	copyRecord := func(found difference) error {
-		a.pace.Wait(a.env)
-		version, err := copier.copyRecord(found.record)
-		if err == nil && !clusterMap.UsesBallots() {
-			version, err = copier.spreadPartialWrites(found, version)
-		}
-		if err != nil {
-			return err
-		}
-		idleScanCount = 0
-		if copyCount++; copyCount&(copyCount-1) != 0 {
-			return nil
-		}
-		if err := a.detector.VerifyStore(clusterMap, server, found.record, version); err != nil {
-			return fmt.Errorf("%w: %w", errTargetFailed, err)
-		}
-		return nil
-	}
-	slots := task.NewVariableSemaphore(a.env, func() int { return min(maxRepairScanCount, copier.scanSlots.GetLimit()) })
-	// The other agents' partitions come last, so that working owners have repaired them by then.
+	r := &serverRepair{copier: a.newSharedCopier(clusterMap, server), agent: a, watch: a.getWatch(server.ID)}
+	defer r.close()
+	r.isAntiEntropy = true
+	r.reportExcluded = r.trackExcluded
+	r.watch.pace.Interval = time.Duration(float64(time.Second/antiEntropyRate) / r.agentShare)
+
 	owned, takenOver := a.roster.SelectPartitions(task.RotateRandomly(a.env, partitions), a.roster.CountAgents())
-	return task.RunEach(slots, append(owned, takenOver...), func(partition uint32) error {
-		a.pace.Wait(a.env)
-		if err := copier.copyMissedRecords(partition, copyRecord); errors.Is(err, errTargetFailed) {
+	r.watch.backlog = backlogEstimate{partitionCount: len(owned)}
+	if err := r.repairPartitions(owned, &r.watch.backlog); err != nil && !errors.Is(err, errNoProgress) {
+		return err
+	}
+	// Working owners have repaired their partitions by now. They also report those backlogs.
+	return r.repairPartitions(takenOver, &backlogEstimate{})
+}
+
+func (r *serverRepair) repairPartitions(partitions []uint32, backlog *backlogEstimate) error {
+	r.idleScanCount = 0
+	slots := task.NewVariableSemaphore(r.env, func() int { return min(maxRepairScanCount, r.scanSlots.GetLimit()) })
+	err := task.RunEach(slots, partitions, func(partition uint32) error { return r.repairPartition(partition, backlog) })
+	if errors.Is(err, errNoProgress) {
+		*backlog = backlogEstimate{}
+	}
+	return err
+}
+
+func (r *serverRepair) repairPartition(partition uint32, backlog *backlogEstimate) error {
+	r.watch.pace.Wait(r.env)
+	copiedCount := 0
+	err := r.copyMissedRecords(partition, func(found difference) error {
+		backlog.foundRecordCount++
+		if err := r.repairRecord(found); err != nil {
 			return err
 		}
-		if idleScanCount++; idleScanCount > maxIdleScanCount {
-			return errNoProgress
-		}
+		backlog.copiedRecordCount++
+		copiedCount++
 		return nil
 	})
+	if errors.Is(err, errTargetFailed) {
+		return err
+	}
+	backlog.finishedPartitionCount++
+	backlog.finishedRecordCount += copiedCount
+	r.idleScanCount++
+	if r.idleScanCount > maxIdleScanCount {
+		return errNoProgress
+	}
+	return nil
+}
+
+// repairRecord also verifies the first, second, fourth copy and so on.
+func (r *serverRepair) repairRecord(found difference) error {
+	r.watch.pace.Wait(r.env)
+	version, err := r.copyRecord(found.record)
+	if err == nil && !r.clusterMap.UsesBallots() {
+		version, err = r.spreadPartialWrites(found, version)
+	}
+	if err != nil {
+		return err
+	}
+	r.idleScanCount = 0
+	r.copyCount++
+	if r.copyCount&(r.copyCount-1) != 0 {
+		return nil
+	}
+	if err := r.agent.detector.VerifyStore(r.clusterMap, r.target, found.record, version); err != nil {
+		return fmt.Errorf("%w: %w", errTargetFailed, err)
+	}
+	return nil
+}
+
+func (r *serverRepair) trackExcluded(excluded []excludedVersions) {
+	for _, found := range excluded {
+		if r.agent.trackExcludedVersions(r.target, found) {
+			r.idleScanCount-- // Each record pays for one scan, and the removal queue limits their number.
+		}
+	}
 }

@@ -11,10 +11,11 @@ import (
 const (
 	maxPriorityRefillCount = 3
 	refillBudgetInterval   = time.Hour
+	lowPriorityCopyRate    = 1000 // per second
 )
 
 // refillBudget lowers the priority of a server that keeps losing its disk, or pretends to. Its copies beyond
-// the budget run at antiEntropyRate while the agent makes copies with priority, and otherwise at full speed.
+// the budget run at lowPriorityCopyRate while the agent makes copies with priority, and otherwise at full speed.
 type refillBudget struct {
 	recordCounts, copyCounts map[uint32]int // by partition; never iterated
 	resetsAt                 time.Duration
@@ -28,7 +29,7 @@ func newRefillBudget(priorityCopyCount *int) refillBudget {
 	return refillBudget{
 		recordCounts:      map[uint32]int{},
 		copyCounts:        map[uint32]int{},
-		pace:              task.Pacer{Interval: time.Second / antiEntropyRate},
+		pace:              task.Pacer{Interval: time.Second / lowPriorityCopyRate},
 		priorityCopyCount: priorityCopyCount,
 	}
 }

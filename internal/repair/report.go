@@ -14,6 +14,9 @@ type Report struct {
 	Suspects  []detection.Suspect       `json:"suspects"`
 	Lagging   []detection.LaggingServer `json:"lagging"`
 	Undecided []UndecidedRecord         `json:"undecided"`
+	// Backlog estimates, by server ID, the records that an active server lacks in the agent's own partitions.
+	// It is empty without ballots, because every agent then owns every partition.
+	Backlog map[string]int `json:"backlog,omitempty"`
 	// Unreachable holds the IDs of the servers whose last poll failed or showed another map. The agent cannot activate them.
 	Unreachable []string `json:"unreachable,omitempty"`
 }
@@ -38,6 +41,7 @@ type Statistics struct {
 // GetReport returns the agent's findings on the servers of the current map. It runs in a task.
 func (a *Agent) GetReport() Report {
 	report := Report{Suspects: a.detector.ListSuspects(), Lagging: a.detector.ListLaggingServers(), Undecided: []UndecidedRecord{}}
+	report.Backlog = map[string]int{}
 	var records []wire.RecordID
 	abstainers := map[wire.RecordID][]string{}
 	for _, server := range remote.GetServers(a.env.Store().Map()) {
@@ -47,6 +51,9 @@ func (a *Agent) GetReport() Report {
 		}
 		if watch.status == nil {
 			continue
+		}
+		if count := watch.backlog.countRemainingRecords(); count > 0 && a.env.Store().Map().UsesBallots() {
+			report.Backlog[server.ID] = count
 		}
 		for _, record := range watch.status.Undecided {
 			if !slices.Contains(abstainers[record], server.ID) {

@@ -194,9 +194,14 @@ func classifyServer(reply *wire.Reply, expectedMap wire.MapID) (state, detail st
 }
 
 // mergeFindings lists each server and record once, as the first agent that names it reported it.
+// It adds up the backlogs, because each agent reports that of its own partitions.
 func mergeFindings(findings []repair.Report) repair.Report {
 	merged := repair.Report{Suspects: []detection.Suspect{}, Lagging: []detection.LaggingServer{}, Undecided: []repair.UndecidedRecord{}}
+	merged.Backlog = map[string]int{}
 	for _, found := range findings {
+		for serverID, count := range found.Backlog {
+			merged.Backlog[serverID] += count
+		}
 		merged.Suspects = appendMissing(merged.Suspects, found.Suspects, func(s detection.Suspect) string { return s.ID })
 		merged.Lagging = appendMissing(merged.Lagging, found.Lagging, func(s detection.LaggingServer) string { return s.ID })
 		merged.Undecided = appendMissing(merged.Undecided, found.Undecided, func(r repair.UndecidedRecord) string { return r.Record })

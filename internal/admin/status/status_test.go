@@ -234,3 +234,17 @@ func TestOneAgentMustReachAServerAndItsSources(t *testing.T) {
 		t.Errorf("with x+1 members in reach, the check is %+v with the error %v, expected a safe stop", report.StopCheck, err)
 	}
 }
+
+func TestBacklogAddsUpTheAgentsShares(t *testing.T) {
+	report := newTestReport(t, nil)
+	report.Report = mergeFindings([]repair.Report{
+		{Backlog: map[string]int{"s0": 700, "s1": 3}},
+		{Backlog: map[string]int{"s0": 500}},
+	})
+	var text strings.Builder
+	err := report.WriteText(&text)
+	hasSum := strings.Contains(text.String(), "s0 at Site 0 lacks about 1200 records")
+	if err != nil || !hasSum || strings.Count(text.String(), "Repair backlog") != 1 {
+		t.Errorf("WriteText returned %v and wrote:\n%s", err, &text)
+	}
+}

@@ -10,7 +10,11 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-const maxListedRecordCount = 20
+const (
+	maxListedRecordCount = 20
+	// A backlog below minListedBacklog records may consist of writes that were in progress.
+	minListedBacklog = 100
+)
 
 // WriteText prints the servers as a table, and then the findings.
 func (r *Report) WriteText(output io.Writer) error {
@@ -48,6 +52,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if err := r.Domains.WriteText(table); err != nil {
 		return err
 	}
+	r.writeBacklog(table)
 	r.writeFindings(table)
 	for _, certificate := range r.ExpiringCertificates {
 		fmt.Fprintf(table, "Certificate of %s expires on %s.\n", certificate.ID, certificate.Expiry.Format(time.DateOnly))
@@ -78,6 +83,14 @@ func (t Tolerance) String() string {
 		return "the weakest group tolerates 1 more failure"
 	}
 	return fmt.Sprintf("the weakest group tolerates %d more failures", t.ToleratedFailureCount)
+}
+
+func (r *Report) writeBacklog(output io.Writer) {
+	for _, server := range r.Servers {
+		if count := r.Backlog[server.ID]; count >= minListedBacklog {
+			fmt.Fprintf(output, "Repair backlog: %s at %s lacks about %d records, which the agents are copying.\n", server.ID, server.Site, count)
+		}
+	}
 }
 
 func (r *Report) writeFindings(output io.Writer) {

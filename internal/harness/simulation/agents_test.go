@@ -168,6 +168,27 @@ func TestOneWorkingAgentRepairsAnActiveServer(t *testing.T) {
 	s.require(count == sharedPartitionCount, "the server has %d records, expected %d", count, sharedPartitionCount)
 }
 
+func TestAntiEntropyPacesEachServerAndReportsItsBacklog(t *testing.T) {
+	const recordCount, ratePerServer = 4096, 4000
+	s := newAgentsScript(t, 1)
+	s.installRecords(recordCount, s.servers[2:10])
+	countMissing := func(server *server) int { return recordCount - int(server.replica.Status().RecordCount) }
+	s.waitUntil("the repair starts", func() bool { return countMissing(s.lagging[0]) < recordCount })
+	s.runFor(time.Second / 2)
+	for _, server := range s.lagging {
+		missingCount := countMissing(server)
+		rate := 2 * (recordCount - missingCount)
+		s.require(rate > ratePerServer*3/4 && rate <= ratePerServer,
+			"%s gets %d records a second, expected nearly %d", server.ID, rate, ratePerServer)
+		backlog := s.agents[0].agent.GetReport().Backlog[server.ID]
+		s.require(backlog > missingCount*9/10 && backlog < missingCount*11/10,
+			"the backlog of %s is %d, expected about %d", server.ID, backlog, missingCount)
+	}
+	s.runFor(time.Second)
+	backlog := s.agents[0].agent.GetReport().Backlog
+	s.require(len(backlog) == 0 && countMissing(s.lagging[1]) == 0, "the backlog is %v, expected a finished repair", backlog)
+}
+
 func TestLiarsNeitherInventNorHideAgents(t *testing.T) {
 	s := newAgentsScript(t, 3)
 	s.startLying(inventState, inventState)

@@ -11,6 +11,7 @@ import (
 var (
 	serversMetric   = newMetric("servers", "Servers by their state at the last poll.", "state")
 	agentsMetric    = newMetric("agents", "Agents among which this one divides the partitions, including itself.")
+	backlogMetric   = newMetric("backlog_records", "Estimated records that an active server lacks in this agent's partitions.", "server")
 	quorumMetric    = newMetric("partitions_below_quorum", "Partitions with fewer active members than the write quorum.")
 	copiedMetric    = newMetric("copied_records_total", "Versions stored on servers that lacked them.")
 	removedMetric   = newMetric("removed_versions_total", "Abandoned versions named in accepted Remove requests.")
@@ -62,6 +63,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(undecidedMetric, len(report.Undecided))
 	sendGauge(suspectsMetric, len(report.Suspects))
 	sendGauge(laggingMetric, len(report.Lagging))
+	for serverID, count := range report.Backlog {
+		sendGauge(backlogMetric, count, serverID)
+	}
 	for _, suspect := range report.Suspects {
 		sendCounter(forgeriesMetric, suspect.DigestMismatches, suspect.ID, suspect.Site, "digest_mismatch")
 		sendCounter(forgeriesMetric, suspect.FalseCommits, suspect.ID, suspect.Site, "false_commit")
