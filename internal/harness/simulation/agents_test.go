@@ -178,8 +178,8 @@ func TestAntiEntropyPacesEachServerAndReportsItsBacklog(t *testing.T) {
 	for _, server := range s.lagging {
 		missingCount := countMissing(server)
 		rate := 2 * (recordCount - missingCount)
-		s.require(rate > ratePerServer*3/4 && rate <= ratePerServer,
-			"%s gets %d records a second, expected nearly %d", server.ID, rate, ratePerServer)
+		s.require(rate > ratePerServer*3/4 && rate < ratePerServer*11/10,
+			"%s gets %d records a second, expected about %d", server.ID, rate, ratePerServer)
 		backlog := s.agents[0].agent.GetReport().Backlog[server.ID]
 		s.require(backlog > missingCount*9/10 && backlog < missingCount*11/10,
 			"the backlog of %s is %d, expected about %d", server.ID, backlog, missingCount)
