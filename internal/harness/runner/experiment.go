@@ -84,8 +84,14 @@ func (e *experiment) hasFault(matches func(kind string) bool) bool {
 }
 
 func (e *experiment) newInjector(start time.Time, daemons target, isAdministrator bool) *fault.Injector {
+	var agents []fault.ChildProcess
+	if daemons.local != nil {
+		for _, agent := range daemons.local.agents {
+			agents = append(agents, agent)
+		}
+	}
 	return &fault.Injector{
-		Map: e.clusterMap, Processes: daemons.processes, Network: e.network, Logger: e.logger, Start: start,
+		Map: e.clusterMap, Processes: daemons.processes, Agents: agents, Network: e.network, Logger: e.logger, Start: start,
 		RunCommand: operator{e, start, isAdministrator, daemons}.runCommand,
 	}
 }
