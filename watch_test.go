@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/devcluster"
 )
 
 func startWatch(t *testing.T, client *maskstore.Client, key string, after maskstore.Version) func() (maskstore.Record, error, bool) {
@@ -55,6 +57,30 @@ func testWatchEndsAfterAPermanentError(t *testing.T, config maskstore.Config) {
 	checkOnlyResult("", current, maskstore.ErrInvalidKey)
 	must(0, client.Close())
 	checkOnlyResult(key, current, maskstore.ErrUnavailable)
+}
+
+func TestWatchReportsAnOutageAndItsEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for the timeout of a read")
+	}
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{PartitionCount: 64})
+	client := openClient(t, must(maskstore.LoadConfig(cluster.ClientConfigPath())))
+	version := must(client.Put(t.Context(), "Patient/7/Patient", []byte("{}")))
+	for _, server := range cluster.Servers {
+		must(0, server.Kill())
+	}
+	next := startWatch(t, client, "Patient/7/Patient", version)
+	_, err, _ := next()
+	checkError(t, err, maskstore.ErrUnavailable)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	checkError(t, getError(client.ListChart(ctx, "7")), maskstore.ErrUnavailable)
+
+	must(0, cluster.Start(t.Context()))
+	if record, err, _ := next(); err != nil || record.Version != version || string(record.Value) != "{}" {
+		t.Errorf("after the outage Watch yielded %+v and %v, expected the unchanged record", record, err)
+	}
 }
 
 // countingDialer counts the bytes that its connections receive.

@@ -11,6 +11,7 @@ In a trial of 0.4.0, nobody could list a chart or wait for a change, and each 30
 
 Each watch has a random phase. The reads of watches have their own memory class, because 2,048 stalled reads exceed the 1,100 that fit in `small_operation`.
 Watches of one record do not share their reads. That would save requests, but each must still check its own token.
+The worst case is 2,048 watches of one 4 MiB record. In one run on four shared cores, delivering its change to all took 13 s, and the gateway peaked at 368 MiB.
 
 ## What a version does not say
 
