@@ -14,3 +14,4 @@
 - **Cost:** A request with an ID and an `ETag` from before a restored or recovered value gets 504 instead of 412.
 - **Failed attempts:** On paper, for the blind write. It touches no log, so the cluster's state is the same as if the request had never run. An `ETag` has no epoch,
   so after one recovery every request with an ID that loses to a blind write would have to get 504, for good.
+- **With ballots:** The request table is stored with the value. The tests are `TestRecoveryKeepsTheOutcomeOfARequestWithItsValue` in internal/harness/simulation and `TestRequestInARestoredValueHasAnUnknownOutcomeAfterLaterWrites` in internal/repair/daemon.

@@ -71,6 +71,15 @@ var repairBallotMutations = []Mutation{
 		Old: " && r.reported.Len() >= quorumSize", New: "",
 	},
 	{
+		Name: "agent-reverts-an-etag", File: "protocol/replica/store.go",
+		Test: "TestOnlyAnAdministratorCanReplaceAValueWithAnEarlierOne", TestPackage: "./internal/protocol/replica",
+		Old: "role == pki.RoleAdmin || isCatchUp", New: "canRepair(role) || isCatchUp",
+	},
+	{
+		Name: "floor-masks-no-old-disk", File: "repair/terms/decision.go", Test: "TestFindFloor", TestPackage: "./internal/repair/terms",
+		Old: "countByState[wire.TermFloored], countByState[wire.TermKept]", New: "countByState[wire.TermFloored]+countByState[wire.TermKept], 0",
+	},
+	{
 		Name: "audit-ignores-deleted-registers", File: "coordinator/engine/evidence.go", Test: "TestDeletionOfARegisterProvesNoFalseCommit",
 		Old: "e.options.Store.Map().RegisterDeletionEpoch", New: "0",
 	},
