@@ -93,3 +93,23 @@ Every 25th seed loses a group. Five of these failures were errors of the checker
 | 110320900, 110335675 | 4b76787 | A stable version was excluded | A read had its replies before every correct disk was lost, and its clock then stood still until after `recover`. It returned a version that was current during the call. That version now counts as lost, and the history must place it before the loss. The checker requires that it was stable or at a write quorum during the call, and that the clock has since stopped and run for less than 10 s. |
 | 115029450, 115029850, 115128350 | Before 8b139c2 | A server refused the map; no progress | Two faults of [the rule for unread copies](bug-silent-returned-disks-are-erased.md), fixed in the server. |
 | 121155325 with `--patches` | 8a8e6f4 | A stable version was excluded | A write had q acknowledgements from before the loss, and its clock stood still until after `recover`. One member had returned to a snapshot after its acknowledgement, so no q held the version at once. The protocol counts that acknowledgement until the member's catch-up, and now the checker does too. |
+
+## Ballots as the default
+
+All three campaigns used `--ballots by-seed`, and seeds from 300,000,000, 301,000,000 and 302,000,000 on. None found a wrong answer. One shared core ran about 22 seeds a second.
+
+| Source | Seeds | Stalls |
+|---|---|---|
+| fd11d57 | 114,000 | 3 |
+| With [reservations](bug-writers-starve-a-catch-up.md) | 46,000 | 0 |
+| With steady writers in every seed that has ballots from its start | 82,000 | 34 |
+
+- In seed 301016443, most members stayed undecided beside waiting writers, as in ballots-lead-1.
+- In seed 301023300, a server lied during `recover`, and then restarted as a correct one with a dropped version. It refused each Install for its lower ETag. A `recovering` record now accepts that Install.
+  That gives a breached agent nothing, because it could already mark the disk as old first.
+- In seed 300018215, three writers at a long round trip got no ballot beside a silent member, because the members' rounds kept differing. It passes at later commits, but no fix is known to be the reason.
+
+The progress checks start no new writes, which is why they rarely showed ballots-lead-1. `--steady-writers` adds five a second, each with a timeout of 2 s. We examined the first 17 of its stalls.
+Fifteen have pending lists of one or two versions, and hundreds of Stores that were refused as overloaded (simulator-41). The product's limit is 65,536 versions or 256 MiB.
+In the two traces that we read, the next writer's Prepare arrived before the refused Store was repeated. A fix could repeat it at once, or exempt a version that repeats a pending ETag.
+The other two, 301065685 and 301067636, have the default limit and round trips of up to 150 ms. Some writes succeed in both, and the load may simply exceed the record's capacity. They are not diagnosed.

@@ -47,6 +47,7 @@ func newSimulateCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.BoolVar(&campaign.HasPatches, "patches", false, "add patches to every seed, and not only to every fourth")
+	flags.BoolVar(&campaign.HasSteadyWriters, "steady-writers", false, "keep writing one record during the progress checks")
 	flags.BoolVar(&campaign.HasLargeChanges, "large-changes", false, "give every seed membership changes that take several epochs")
 	flags.Uint64Var(&campaign.SeedCount, "seeds", 10000, "number of seeds")
 	flags.Uint64Var(&campaign.FirstSeed, "first-seed", 0, "the lowest seed")

@@ -35,7 +35,7 @@ func (r *run) checkLiveness() {
 		h.pausedUntil = min(h.pausedUntil, r.now+r.drawUniformDuration(time.Second))
 	}
 	paused := r.removePausedOperations()
-	if r.hasSteadyWriters() {
+	if r.hasSteadyWriters {
 		r.startSteadyWriters()
 	}
 	if isComplete := r.checkQuorumProgress(); !isComplete || r.change != nil || r.countSpareSources(0) < 0 || r.drawBool(0.1) {

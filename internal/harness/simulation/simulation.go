@@ -35,6 +35,9 @@ type Options struct {
 	ChecksOnlyResults bool
 	// HasPatches adds patches to the workload of every seed, and not only of every fourth.
 	HasPatches bool
+	// HasSteadyWriters keeps new writes arriving during the progress checks. It finds starvation, but is off
+	// by default because its load exceeds the capacity of some seeds (journal/simulation-campaigns.md).
+	HasSteadyWriters bool
 	// HasLargeChanges gives every seed membership changes of up to six servers and, with ballots, of regions and owners.
 	HasLargeChanges bool
 	// HasSmallTables gives request tables so small a capacity that most seeds exceed it, and repeats more requests.
@@ -163,6 +166,7 @@ func Run(seed uint64, options Options) Result {
 	s := newSimulation(seed, options)
 	s.runProtected(func() {
 		run := s.drawRun()
+		run.hasSteadyWriters = options.HasSteadyWriters
 		run.injectFaults()
 		run.checkLiveness()
 	})

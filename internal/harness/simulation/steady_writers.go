@@ -2,20 +2,14 @@ package simulation
 
 import "time"
 
-// CountSteadySeeds counts the seeds in which new writes keep arriving during the progress checks.
-const CountSteadySeeds = "seeds: with steady writers"
-
 const (
 	steadyWriteInterval = 200 * time.Millisecond // on average
 	steadyWriteTimeout  = 2 * time.Second
 )
 
-func (s *simulation) hasSteadyWriters() bool { return s.ballots == BallotsFromStart && (s.seed%13 == 0 || true) }
-
 // startSteadyWriters writes the first record until the run ends. These calls may time out, but they
 // must not starve a catch-up, a command or another call, as they could without a quorum of their own.
 func (r *run) startSteadyWriters() {
-	r.counts[CountSteadySeeds]++
 	conditionalRate := drawElement(r.random, 0, 0.5, 1)
 	r.hasConditionalWrites = r.hasConditionalWrites || conditionalRate > 0
 	clients := []*host{r.addClient(), r.addClient(), r.addClient()}

@@ -33,6 +33,7 @@ type run struct {
 	lostDisks        serverSet
 	maxLostDiskCount int
 
+	hasSteadyWriters     bool
 	hasConditionalWrites bool
 	// refusedIDs are those of the keys whose users have seen a conditional write fail since lastSettle began.
 	refusedIDs []wire.RecordID
