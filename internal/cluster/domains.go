@@ -69,7 +69,7 @@ func newSiteGraph(siteDomains []Domains, thresholds quorum.Thresholds) *siteGrap
 	for kind := range DomainKindCount {
 		for limit := max(thresholds.Faults, 1); limit <= groupSize-thresholds.Exclusion; limit++ {
 			g.limits[kind] = limit
-			if len(g.selectSites(scores)) == groupSize {
+			if len(g.selectSites(scores, 0)) == groupSize {
 				break
 			}
 			g.limits[kind] = groupSize
@@ -78,10 +78,13 @@ func newSiteGraph(siteDomains []Domains, thresholds quorum.Thresholds) *siteGrap
 	return g
 }
 
+// highScoresPerMember times the group size is how many of the best servers almost always contain a group.
+const highScoresPerMember = 6
+
 // siteSelection is the state of one call of selectSites.
 type siteSelection struct {
 	*siteGraph
-	ranking    []int  // site indexes in descending order of score
+	ranking    []int  // the eligible sites; augmentSelection needs them in descending order of score
 	isSelected []bool // by site index
 	degrees    []int  // by vertex: the number of selected sites
 	isVisited  []bool // by vertex, in the current search for an augmenting path
@@ -89,22 +92,29 @@ type siteSelection struct {
 
 // selectSites returns groupSize sites within the limits in descending order of score, or fewer if there are none.
 // It takes the best sites that fit. If a region and an owner together block the rest, it uses augmenting paths.
-func (g *siteGraph) selectSites(scores []uint64) []int {
+//
+// highScore affects only the speed: the sites below it are considered only if the others do not suffice.
+func (g *siteGraph) selectSites(scores []uint64, highScore uint64) []int {
 	s := siteSelection{
 		siteGraph:  g,
-		ranking:    make([]int, len(scores)),
+		ranking:    make([]int, 0, highScoresPerMember*g.groupSize),
 		isSelected: make([]bool, len(scores)),
 		degrees:    make([]int, g.vertexCount),
 	}
-	for site := range s.ranking {
-		s.ranking[site] = site
+	for site, score := range scores {
+		if score >= highScore {
+			s.ranking = append(s.ranking, site)
+		}
 	}
-	compareScores := func(a, b int) int { return cmp.Compare(scores[b], scores[a]) }
 	selectedCount := 0
 	for selectedCount < g.groupSize && s.selectBestSite(scores) {
 		selectedCount++
 	}
+	compareScores := func(a, b int) int { return cmp.Compare(scores[b], scores[a]) }
 	if selectedCount < g.groupSize {
+		if highScore > 0 {
+			return g.selectSites(scores, 0)
+		}
 		slices.SortFunc(s.ranking, compareScores)
 	}
 	for selectedCount < g.groupSize && s.augmentSelection() {
@@ -133,8 +143,8 @@ func (s *siteSelection) setSelected(site int, isSelected bool) {
 // selectBestSite adds the best site whose owner and region both have capacity, and reports whether there is one.
 func (s *siteSelection) selectBestSite(scores []uint64) bool {
 	best := -1
-	for site, score := range scores {
-		isBetter := best < 0 || score > scores[best]
+	for _, site := range s.ranking {
+		isBetter := best < 0 || scores[site] > scores[best]
 		if isBetter && !s.isSelected[site] && s.hasCapacity(site, DomainOwner) && s.hasCapacity(site, DomainRegion) {
 			best = site
 		}

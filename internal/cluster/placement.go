@@ -106,17 +106,25 @@ func (p *placement) getGroup(partition uint32) []uint16 {
 	return group
 }
 
-// getPartitionsOf computes a group only if the server is a candidate for it. A server calls it for each
+// newMemberFilter accepts the partitions of a server. It computes a group only if the server is a candidate for it.
+func (p *placement) newMemberFilter(serverIndex int) func(partition uint32) bool {
+	isCandidate := p.rule.newCandidateFilter(serverIndex)
+	return func(partition uint32) bool {
+		return (p.hasGroup(partition) || isCandidate(partition)) && slices.Contains(p.getGroup(partition), uint16(serverIndex))
+	}
+}
+
+// getPartitionsOf must be fast. A server calls it for each
 // new map, and its groups cannot answer while their members differ in the map. See journal/placement.md.
 func (p *placement) getPartitionsOf(serverID string) []uint32 {
 	index, ok := p.indexByID[serverID]
 	if !ok {
 		return nil
 	}
-	isCandidate := p.rule.newCandidateFilter(index)
+	isMember := p.newMemberFilter(index)
 	var partitions []uint32
 	for partition := range uint32(p.partitionCount) {
-		if (p.hasGroup(partition) || isCandidate(partition)) && slices.Contains(p.getGroup(partition), uint16(index)) {
+		if isMember(partition) {
 			partitions = append(partitions, partition)
 		}
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -112,7 +113,9 @@ func (r *rendezvousRule) computeLimitedGroup(partition uint32, group []uint16) {
 			bestServers[server.siteIndex] = uint16(index)
 		}
 	}
-	for position, site := range r.graph.selectSites(siteScores) {
+	lowScoreCount := max(len(r.candidates)-highScoresPerMember*r.groupSize, 0)
+	highScore := math.MaxUint64 / uint64(len(r.candidates)) * uint64(lowScoreCount) // Scores are uniform.
+	for position, site := range r.graph.selectSites(siteScores, highScore) {
 		group[position] = bestServers[site]
 	}
 }

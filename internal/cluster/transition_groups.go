@@ -54,11 +54,12 @@ func newTransitionRule(p *placement) *transitionRule {
 
 func (r *transitionRule) getLimits() domainLimits { return r.stages[len(r.stages)-1].limits }
 
+// newCandidateFilter accepts the partitions that the server has in the placement of any stage.
 func (r *transitionRule) newCandidateFilter(serverIndex int) func(partition uint32) bool {
 	var filters []func(uint32) bool
 	for _, stage := range r.stages {
 		if index := slices.Index(stage.indexes, uint16(serverIndex)); index >= 0 {
-			filters = append(filters, stage.placement.rule.newCandidateFilter(index))
+			filters = append(filters, stage.placement.newMemberFilter(index))
 		}
 	}
 	return func(partition uint32) bool {

@@ -181,8 +181,9 @@ func TestNewDomainsDoNotCountAsANewServer(t *testing.T) {
 func TestLargeMapIsCompressedOnlyWithBallots(t *testing.T) {
 	servers := assignDomains(newServers("server", 1000, 250), 5, 12)
 	m := signStep(t, signStep(t, signFirstMap(t, servers[:240], 16), servers), servers)
+	t.Logf("a map of %d bytes is sent as %d bytes", len(m.Signed()), len(m.WireForm()))
 	if size := len(m.WireForm()); size > 20<<10 {
-		t.Errorf("a map of %d bytes is sent as %d bytes, expected at most %d", len(m.Signed()), size, 20<<10)
+		t.Errorf("size is %d bytes, expected at most %d", size, 20<<10)
 	}
 	spec := newSpec(1)
 	spec.Servers = newServers("server", 1000, 250)

@@ -32,6 +32,8 @@ type Loss struct {
 	UnreadableCount int `json:"unreadable_partitions"`
 	// ForgeableCount partitions have more than b members in the domain, so its breach could cause wrong answers.
 	ForgeableCount int `json:"forgeable_partitions"`
+	// BlocksConfirmation means that no majority of the sites would remain, which clients need to confirm their map.
+	BlocksConfirmation bool `json:"blocks_confirmation"`
 }
 
 // ComputeReport returns nil if clusterMap has no domains. isHealthy is parallel to its servers, or nil if all are healthy.
@@ -81,12 +83,15 @@ func computeLosses(clusterMap *cluster.Map, kind cluster.DomainKind, isHealthy [
 
 func computeLoss(clusterMap *cluster.Map, isInDomain, isHealthy []bool) (loss Loss) {
 	survives := slices.Clone(isHealthy)
-	for index := range survives {
+	isLostSite := map[string]bool{}
+	for index, server := range clusterMap.Servers {
 		if isInDomain[index] {
+			isLostSite[server.Site] = true
 			survives[index] = false
 			loss.ServerCount++
 		}
 	}
+	loss.BlocksConfirmation = 2*len(isLostSite) >= len(clusterMap.GetSites())
 	thresholds := clusterMap.Thresholds()
 	for partition := range uint32(clusterMap.PartitionCount) {
 		memberCount := clusterMap.CountMembers(partition, isInDomain)
@@ -115,6 +120,11 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, loss := range r.Losses {
 		fmt.Fprintf(table, "%s %s\t%d\t%d\t%s\t%s\t%s\n", loss.Kind, loss.Name, loss.ServerCount, loss.MaxMemberCount,
 			r.formatShare(loss.UnwritableCount), r.formatShare(loss.UnreadableCount), r.formatShare(loss.ForgeableCount))
+	}
+	for _, loss := range r.Losses {
+		if loss.BlocksConfirmation {
+			fmt.Fprintf(table, "Without %s %s, no majority of the sites confirms the map, so every client stops within a day.\n", loss.Kind, loss.Name)
+		}
 	}
 	fmt.Fprintf(table, "The percentages are shares of all records. The fullest server, %s, holds %.2f times the mean.\n\n",
 		r.FullestServerID, r.FullestServerRatio)

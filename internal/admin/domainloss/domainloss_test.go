@@ -32,6 +32,7 @@ region E    2        2                none        none        none
 region N    5        5                100.0%      none        100.0%
 region S    3        3                100.0%      none        100.0%
 owner Acme  2        2                none        none        none
+Without region N, no majority of the sites confirms the map, so every client stops within a day.
 The percentages are shares of all records. The fullest server, s0, holds 1.00 times the mean.
 
 `
@@ -40,7 +41,12 @@ The percentages are shares of all records. The fullest server, s0, holds 1.00 ti
 	}
 
 	isHealthy := append(slices.Repeat([]bool{true}, 9), false)
-	expected := []Loss{{"region", "E", 2, 2, 0, 0, 0}, {"region", "N", 5, 5, 8, 8, 8}, {"region", "S", 3, 3, 8, 0, 8}, {"owner", "Acme", 2, 2, 8, 0, 0}}
+	expected := []Loss{
+		{"region", "E", 2, 2, 0, 0, 0, false},
+		{"region", "N", 5, 5, 8, 8, 8, true},
+		{"region", "S", 3, 3, 8, 0, 8, false},
+		{"owner", "Acme", 2, 2, 8, 0, 0, false},
+	}
 	if actual := ComputeReport(clusterMap, isHealthy).Losses; !slices.Equal(actual, expected) {
 		t.Errorf("losses with one failed server are %v, expected %v", actual, expected)
 	}
