@@ -12,3 +12,6 @@ Each renewed certificate and each new value key had to be copied to every workst
 | `key activate` requires a publication only once the cluster has had one | Always require it, or publish implicitly | Scripts for release 0.4.0 copy files, and may withhold a key from a host on purpose. |
 
 The publisher reads the secrets before it confirms the revocation list. In the other order, a concurrent `cert revoke` and `key add` could deliver the new key to the revoked host's record.
+
+The first version treated these records like any other in a backup. `restore --overwrite` then put back an older record, and a host that was switched off could not get the active key.
+A publication in a new cluster also made it count as not empty, so its restore would have run without a suspension. Export and that check now skip the records.

@@ -20,7 +20,7 @@ func newFleetCommand() *cobra.Command {
 		Long: `Store each workstation's and gateway's latest certificate in the cluster, together with the
 value keys, which are encrypted to that host's private key. The hosts then update their own files.
 
-Run it after "cert renew", "cert issue", "key add" and "restore". First revoke every host that
+Run it after "cert renew", "cert issue", "key add" and "recover". First revoke every host that
 should not get the keys. After an interruption, run the command again.`,
 		Example: "  maskstore cert renew --expiring --dir renewed && maskstore fleet publish",
 		Args:    cobra.NoArgs,

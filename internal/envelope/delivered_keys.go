@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -14,6 +15,9 @@ import (
 // HostKeyPrefix begins the key of each record that delivers value keys to a host.
 // Such a record is sealed with the oldest value key, which every host has.
 const HostKeyPrefix = "maskstore/hosts/"
+
+// IsHostKey reports whether key begins with HostKeyPrefix.
+func IsHostKey(key string) bool { return strings.HasPrefix(key, HostKeyPrefix) }
 
 // AddValueKeys adds the value keys in the text of another secrets file to the keyring, and then to its own file.
 // They stay in use if that file cannot be replaced.

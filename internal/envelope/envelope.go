@@ -24,7 +24,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -93,7 +92,7 @@ func (k *Keyring) SealWithNonce(record wire.RecordID, counter uint64, unixNano i
 func (k *Keyring) SealVersion(keyID []byte, record wire.RecordID, version wire.Version, p Plaintext) (wire.Version, []byte, error) {
 	id := k.ActiveKeyID()
 	copy(id[:], keyID)
-	if strings.HasPrefix(p.Key, HostKeyPrefix) {
+	if IsHostKey(p.Key) {
 		id = k.valueKeys.Load().secrets.ValueKeys[0].ID
 	}
 	aead, err := k.findValueKey(id)

@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -38,6 +39,9 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Opt
 		return result, err
 	}
 	err = c.RunFullScan(ctx, clusterMap, options, func(record bulk.Record, readErr error) error {
+		if envelope.IsHostKey(record.Key) { // Restoring it would withdraw the later value keys from a host.
+			return nil
+		}
 		if errors.Is(readErr, records.ErrUndecryptable) {
 			result.UndecryptableErr = cmp.Or(result.UndecryptableErr, readErr)
 		} else {

@@ -129,3 +129,14 @@ func TestClientWithAnExpiringCertificateFetchesItsRenewalAtOpen(t *testing.T) {
 	_, err := client.Delete(t.Context(), envelope.HostKeyPrefix+"summary")
 	c.expectText(fmt.Append(nil, err), "only fleet publish and restore may write")
 }
+
+func TestPublicationIsNeitherExportedNorPreventsTheSuspensionOfAnEmptyCluster(t *testing.T) {
+	c := startCluster(t)
+	c.runCommand(0, "fleet", "publish")
+	output, errorOutput := c.captureCommand(0, []string{"export", "backup"})
+	c.expectText(append(output, errorOutput...), " 0 records")
+	c.runCommand(0, "restore", "backup")
+	if _, store := c.openAdminStore(); store.Map().Recovery.ResumedEpoch == 0 {
+		t.Errorf("map is %s, expected the end of a suspension", store.Map().Signed())
+	}
+}
