@@ -81,3 +81,22 @@ A first import of 200,000 records of 2 KB, one for each patient, with the import
 | The same with one million records and the servers' files in memory, one run | 7,313 | 709 | 414 |
 
 An earlier pair of runs gave 3,741 for 0.4.0 and 2,658 with bindings. Bindings add a read for each new patient and two conditional writes for each shard. By themselves they lower a first import's rate by about 15%.
+
+## Later checks
+
+Two more mixed charts were found and fixed, each with a test:
+
+- A killed import stored a binding before the chart had admitted it. Another source took the chart, and the undo of the run that was then blocked bound the patient without a verdict (seed 1008753, one in about 19,750). An undo now returns only former members.
+- A restore returned the entries of an undone patient without a `Patient`, and another patient of its source then took the chart (seed 245 of `TestNoSourceMixesItsPatientsWithoutResources`). Restore now refuses those lists. Blocking the successor instead also blocked correct maps (seed 24 of the operator model).
+
+Before those fixes, with ballots, 23 of the 24 scripts for 0.4.0's faults passed. The other found one dead link in the package's manual. Their copies pass `--allow-gap` or `--since`, send request IDs,
+read incomplete lists, match the new reasons, trust the first HTTPS certificate, expect exactly 100 audit entries in segment files, and require a removed site's write to fail.
+
+The fuzzer of the real commands, without changing maps or server faults, passed 139 seeds from 9502023 on with 993 dry runs. One more ended in an undiagnosed error of its checker, which could not parse a list.
+
+These leads remain open:
+
+- A write that replaces a list without naming its version clears the mark of an incomplete list.
+- Entries that clients have added stay in the former chart after a confirmed move, without a conflict.
+- The undo of a rename by release 0.4.0 blocks the next export.
+- A chart's owner stays blocked after an intruder from release 0.4.0 is unbound.

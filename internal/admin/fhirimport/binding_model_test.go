@@ -186,7 +186,9 @@ func (m *bindingModel) importExport(source *bindingSource, action string, next t
 	next.Resolutions = nil
 	source.exports = append(source.exports, next)
 	for id := range source.patients {
-		source.patients[id].isDescribed = true
+		if !source.patients[id].isRetired {
+			source.patients[id].isDescribed = true
+		}
 	}
 }
 

@@ -44,3 +44,27 @@ func TestTwoInterruptedUndosCanBeRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoBindsNoPatientThatTheChartNeverAdmitted(t *testing.T) {
+	t.Parallel()
+	for writeCount, isKilled := 1, true; isKilled; writeCount++ {
+		c := newMemoryCluster(t)
+		newSouthImport := func() testImport {
+			return c.newImport("south", formatPerson(0, "A"), formatAllergy("a", 0, "latex")).sharePatientIDs().markComplete()
+		}
+		runImport := func(next testImport) string {
+			result, _, err := c.runImport(t.Context(), next)
+			requireNoError(t, err)
+			return result.RunID
+		}
+		killed := c.newImport("south", formatPerson(0, "A")).sharePatientIDs()
+		isKilled = c.killAfterWrites(killed, writeCount)
+		runImport(c.newSharedImport(formatPerson(0, "nameless"), formatAllergy("b", 0, "soy")))
+		_, err := c.undoRun(runImport(newSouthImport()))
+		requireNoError(t, err)
+		runImport(newSouthImport())
+		if codes := c.ListCodes(formatKey(0)); len(codes) != 1 {
+			t.Fatalf("after a kill at write %d the chart has %q, expected one person's allergy", writeCount, codes)
+		}
+	}
+}

@@ -306,8 +306,9 @@ func (c *Chart) isReassignedTo(next Member) bool {
 
 // Return binds a former member again, because an undo puts its entries back. now is in Unix microseconds.
 // Until Decide has admitted the patient, it counts as somebody who cannot be identified, so it admits nobody else.
+// A patient that the chart has never admitted stays an applicant, although an interrupted run has stored its binding.
 func (c *Chart) Return(id MemberID, now int64) {
-	if c.isBound(id) {
+	if !c.findMember(id).IsFormer {
 		return
 	}
 	if c.ReassignedAt != 0 {
@@ -344,7 +345,8 @@ func (c *Chart) Release(id MemberID, now int64) {
 		return member.MemberID != id && member.Person != nil && !member.Person.Matches(person)
 	}
 	// Earlier backups may have this patient's entries, also one that was made during the undo of a reassignment.
-	if c.ReassignedAt != 0 || slices.ContainsFunc(c.Members, mayBeOther) {
+	// A patient without a Patient leaves no person that would keep others away from its restored entries.
+	if c.ReassignedAt != 0 || c.findMember(id).Person == nil || slices.ContainsFunc(c.Members, mayBeOther) {
 		c.ReassignedAt = now
 	}
 	former := Member{MemberID: id, Person: c.findMember(id).Person, IsFormer: true}
