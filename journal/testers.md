@@ -170,3 +170,44 @@ They come from reading or from a single observation.
 | Gateway | Evicted HTTPS callers that do not read may delay new requests. A clock that steps back may make a restart drop the newest entries of the audit spool. |
 | Import | If only the second source has `other-person`, the first still fills the chart, and its deletion of the Patient closes that conflict. |
 | Commands | 182 record commands exited with 1 under faults, for reasons that nobody examined. |
+
+## The core of release 0.5.0
+
+A model-run tester examined request IDs, recovery, several agents, transitions and fleet updates. Each run had three agents and 10 or 17 servers on five shared cores, and lasted about three minutes.
+The data was in memory, so no run tested fsync.
+
+Editors incremented their own counters in shared records, with patches and conditional writes. They repeated requests concurrently, after timeouts and minutes later, through six Go clients and a gateway.
+Each read had to contain every acknowledged edit once, and no refused one. A second checker tested blind writes for linearizability. Only that second checker was tested with faulty histories.
+The runs with `settle` had no liar, and chose the first candidate. "Merged" is cc8757c5 with the division among agents and two changes of the writers' queue, before they reached main.
+
+| Commit | Faults | Recorded calls, none with a violation |
+|---|---|---|
+| 91d4ff37, 73038db5 | Kills, pauses, partitions, wiped disks and paused agents, beside one liar | 197,162 |
+| 91d4ff37 | Transitions to random servers, regions and owners, killed and given another target, beside one liar | 99,750 |
+| 73038db5 | Outages that left 16 records undecided, and `settle`, sometimes killed | 124,234 |
+| 73038db5 | Five losses of 5 to 7 disks, each with a killed `recover`, its rerun and a restore | 46,740 |
+| 73038db5 | Three losses of six disks during a transition | 75,066 |
+| Merged | The faults of the first row, snapshots of up to three disks, and restarts of all agents | 93,537 |
+| Merged | The transitions of the second row | 76,007 |
+
+These cases passed in one run each:
+
+- A record with 131,060 request IDs and 4 MiB kept its value when 131 of those requests were repeated after a restart, two refills, a transition and a restore.
+- A client that lacked the active value key fetched it under 600 concurrent writers, and no write failed.
+- Two of three agents could not reach a restarted server. The third activated it in 7 s, also beside a liar.
+
+Both finds repeated in two of two runs at 73038db5, and their controls passed. The tester has not checked a fix.
+
+| ID | Promises | Steps and result | Cause |
+|---|---|---|---|
+| fleet-1 | X10, R3 | Run `fleet publish` in a new cluster, and interrupt a whole restore. The remaining records read as not found, and `status` exits with 0. | `HasValue` counts the hosts' records, so the restore suspends nothing. |
+| fleet-2 | K18 | Run `key add`, `fleet publish`, `cert issue` for a host's new private key, and `key activate`. The activation succeeds, and that host cannot write. | `CheckActivation` compares the key IDs, and not the recipients. |
+
+| Area | Lead |
+|---|---|
+| Request IDs | 400 writers filled a record's table in 85 s. Further blind writes with IDs then fail until those expire. They got `ErrOutcomeUnknown`, although the manual says 503. |
+| Restore | A skipped record with an equal value does not get the backup's request IDs. |
+| Export | Backups include the hosts' records, so the checksums of two clusters may differ for equal patient data. |
+| Fleet updates | The encryption of an announcement fetches a key without the call's deadline. |
+| Agents | An agent that a restarted server has not admitted, which may be revoked, can mark its disk as old. |
+| Not run | The expiry of IDs after 15 minutes; two liars; liars during `settle` or `recover`; a quarantine or fork during a transition; delivery of renewals; the certificate index; upgrades. |
