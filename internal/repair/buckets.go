@@ -33,6 +33,13 @@ func (s *scan) summarizeBuckets(shared remote.SharedCalls) bucketSummaries {
 	return summaries
 }
 
+func (b bucketSummaries) countRecords(member int) (count uint64) {
+	for _, summary := range b[member] {
+		count += uint64(summary.RecordCount)
+	}
+	return count
+}
+
 // selectBuckets returns the buckets whose row isSelected accepts, or none if the member target did not reply.
 func (b bucketSummaries) selectBuckets(target int, isSelected func(row summaryRow, own *wire.Summary) bool) (selected wire.BucketSet) {
 	row := make(summaryRow, len(b))

@@ -131,7 +131,7 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 	var unresolved unresolvedRecords
 	wasActive := false
 	if scan.comparesBuckets {
-		scan.shared.skipCurrentBuckets(scan)
+		p.skipCurrentBuckets(scan)
 	}
 	for !scan.isFinished {
 		if p.catchUp.isCanceled {
@@ -206,7 +206,7 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unre
 			return errCanceled
 		}
 		// An attempt with only the active sources would abandon a slow transfer.
-		timeout := p.getReadTimeout(page, found.record, len(unresolved.undecided))
+		timeout := p.getReadTimeout(page.targetState, found.record, len(unresolved.undecided))
 		err := p.catchUpRecord(scan, page.mayActiveSourcesDecide(found, scan.rule) && timeout <= remote.ValueTimeout, found, timeout)
 		switch {
 		case errors.Is(err, errUndecided) && len(unresolved.undecided) < maxUndecidedCount:
@@ -225,8 +225,8 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unre
 
 // getReadTimeout is short while the whole partition waits for the read, because each record that cannot be decided
 // uses all of it. It is readTimeout once the partition is active, or if it nears maxUndecidedCount.
-func (p *catchUpPass) getReadTimeout(page *comparison, record wire.RecordID, undecidedCount int) time.Duration {
-	timeout, mayWait := decisionTimeout, page.targetState == wire.StateActive || undecidedCount >= maxUndecidedCount/2 || p.catchUp.isSinglePass
+func (p *catchUpPass) getReadTimeout(targetState wire.State, record wire.RecordID, undecidedCount int) time.Duration {
+	timeout, mayWait := decisionTimeout, targetState == wire.StateActive || undecidedCount >= maxUndecidedCount/2 || p.catchUp.isSinglePass
 	if mayWait {
 		timeout = p.readTimeout
 	}

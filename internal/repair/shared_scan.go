@@ -50,9 +50,13 @@ type sharedRead struct {
 	waiters []task.Signal
 }
 
+func newSharedScan() *sharedScan {
+	return &sharedScan{summaries: remote.SharedCalls{}, pages: map[pageKey]remote.SharedCalls{}, reads: map[readKey]*sharedRead{}}
+}
+
 // shareScan starts the scans of the same partition for which other running passes are waiting, together with first.
 func (p *catchUpPass) shareScan(first *scan) {
-	shared := &sharedScan{summaries: remote.SharedCalls{}, pages: map[pageKey]remote.SharedCalls{}, reads: map[readKey]*sharedRead{}}
+	shared := newSharedScan()
 	p.joinScan(shared, first)
 	for _, member := range first.servers {
 		other := p.catchUp.agent.getWatch(member.ID).pass
@@ -77,8 +81,7 @@ func (p *catchUpPass) joinScan(shared *sharedScan, scan *scan) {
 }
 
 // skipCurrentBuckets limits own to the buckets that its target needs or, if those are not many more, that any target needs.
-func (s *sharedScan) skipCurrentBuckets(own *scan) {
-	summaries := own.summarizeBuckets(s.summaries)
+func (s *sharedScan) skipCurrentBuckets(own *scan, summaries bucketSummaries) {
 	current := summaries.findCurrentBuckets(own)
 	if s.commonBuckets == nil {
 		s.commonBuckets = new(current)

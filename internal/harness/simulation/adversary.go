@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/sketch"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -75,6 +76,8 @@ func (a *adversary) handleCall(c *call) {
 		reply = a.answerWriter(c, selected)
 	case kind == wire.KindHeartbeat:
 		reply.AgentIDs = a.inventAgentIDs()
+	case kind == wire.KindSketch:
+		reply.Sketch = a.imitateSketch(c, selected)
 	case kind == wire.KindStatus:
 		reply.Map = request.Map
 	case kind == wire.KindMark || kind == wire.KindRemove:
@@ -200,6 +203,18 @@ func (a *adversary) imitateSummaries(c *call, selected strategy, partition uint3
 		summaries[index] = wire.Summary{Hash: summary.Hash, RecordCount: summary.RecordCount}
 	}
 	return summaries
+}
+
+func (a *adversary) imitateSketch(c *call, selected strategy) sketch.Sketch {
+	id := a.drawRecordOf(c.request.Control.Partitions[0])
+	cells := sketch.Sketch(a.imitate(selected, id, *c.request).Sketch)
+	if selected == inventState {
+		for range len(cells) / 8 {
+			binary.BigEndian.PutUint64(id[4:], a.random.Uint64())
+			cells.Toggle(id, 0)
+		}
+	}
+	return cells
 }
 
 func (a *adversary) imitateListing(c *call, selected strategy) *wire.Reply {

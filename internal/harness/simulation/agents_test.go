@@ -63,7 +63,8 @@ func (s *script) installRecords(recordCount int, holders []*server) {
 		}
 	}
 	for _, server := range holders {
-		s.require(server.replica.Sync(s.now) == nil, "the storage of %s has failed", server.ID)
+		s.require(server.replica.Sync(s.now) == nil, "%s cannot sync its values", server.ID)
+		s.require(server.replica.Sync(s.now) == nil, "%s cannot sync its Commits", server.ID)
 	}
 }
 

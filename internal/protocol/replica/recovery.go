@@ -32,6 +32,8 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 	switch {
 	case request.Kind == wire.KindActivate:
 		return r.handleActivate(role, *control)
+	case request.Kind == wire.KindSketch:
+		return r.handleSketch(control, reply)
 	case request.Kind == wire.KindRemove && control.MarkNumber == 0:
 		return r.discardCopyAhead(request)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
