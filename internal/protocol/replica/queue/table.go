@@ -85,7 +85,15 @@ func (t *Table) updateQueue(now time.Duration, record wire.RecordID, creates boo
 // AdmitPrepare decides on a Prepare, or on a Query that the server executes as one.
 // If it holds the request, it first calls hold, which must not call the Table.
 func (t *Table) AdmitPrepare(now time.Duration, request *wire.Request, hold func() Resume) (decision Decision) {
-	t.updateQueue(now, request.Record, true, func(q *queue) { decision = q.admitPrepare(request, hold) })
+	t.updateQueue(now, request.Record, true, func(q *queue) {
+		// A reader's empty ballot cannot take a ticket.
+		lacksTicket := q.findTicket(request.TicketID) == nil && !request.IsWriteBack
+		if lacksTicket && t.shared.isContended(now, request.Record) {
+			decision = Decline
+		} else {
+			decision = q.admitPrepare(request, hold)
+		}
+	})
 	return decision
 }
 
