@@ -109,6 +109,9 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 		reliedCount = thresholds.Exclusion
 	}
 	plan.HedgeDelay = p.chooseHedgeDelay(r, reliedCount)
+	if request.needsWriteQuorum && !r.isLocal() {
+		plan.HedgeDelay = p.chooseHedgeDelay(r, r.countComparableMembers()) + followUpMargin
+	}
 	if request.isCollecting {
 		plan.HedgeDelay = max(plan.HedgeDelay, collectionDelay)
 	} else {
@@ -132,6 +135,20 @@ func (p *planner) chooseHedgeDelay(r *ranking, memberCount int) (delay time.Dura
 	}
 	delay += delay * time.Duration(p.hedgeMargin.Load()) / hedgeMarginScale
 	return min(max(delay, minHedgeDelay), maxHedgeDelay)
+}
+
+// countComparableMembers returns q plus the number of further members that answer sooner than a second round would.
+// A write needs one of those for each liar among the first q.
+func (r *ranking) countComparableMembers() int {
+	var quorumDelay time.Duration
+	count := r.thresholds.WriteQuorum
+	for _, member := range r.order[:count] {
+		quorumDelay = max(quorumDelay, r.estimates[member].delay)
+	}
+	for count < len(r.order) && r.estimates[r.order[count]].delay < 2*quorumDelay {
+		count++
+	}
+	return count
 }
 
 // countMembersToAsk returns the length of the prefix of the order that an idle client asks. It reconnects to a
