@@ -32,6 +32,7 @@ func (p *Prepare) selectBase() {
 	}
 	verified, unverified := p.findBases()
 	switch {
+	case verified != nil && p.awaitsFurtherHolders(verified):
 	case verified != nil:
 		if r.isStable(verified) || !p.confirmBase(verified) {
 			p.finishWithBase(verified)
@@ -88,6 +89,18 @@ func (p *Prepare) isBaseOutOfReach() bool {
 		return false
 	}
 	return r.hasWaitExpired(r.asked&^r.awaited, 1, p.options.FailureCount, &p.quorumAnsweredAt)
+}
+
+// awaitsFurtherHolders waits briefly for the remaining members if fewer than q have reported base. Some of those that
+// have answered may then be liars, in whose place the Store needs the others. An acknowledgement counts only if
+// its member had reported its latest inspection before the Store, and would otherwise cost a whole further round.
+func (p *Prepare) awaitsFurtherHolders(base *candidate) bool {
+	r := &p.pages
+	expected := r.awaited &^ p.answered &^ r.group.Plan.Silent
+	if base.vouchers.Len() >= r.thresholds.WriteQuorum || expected == 0 {
+		return false
+	}
+	return r.isPostponed(r.startedAt + r.group.Plan.HedgeDelay)
 }
 
 // confirmBase polls the members for proof that base is stable, and reports whether to wait for it.
