@@ -85,7 +85,7 @@ func (r *Read) requestEvidence() {
 	hasQuorum := r.reported.Len() >= r.thresholds.WriteQuorum || r.isCollectionFinished()
 	switch {
 	case verified != nil:
-		if hasQuorum && !r.awaitsFollowUps(verified) && !r.awaitsExclusions(verified) {
+		if hasQuorum && !r.awaitsFollowUps() && !r.awaitsExclusions(verified) {
 			r.writeBack = verified
 			r.prepareWriteBackWindow()
 			if verified.version.RecordBallot.IsExclusive() {
@@ -134,10 +134,10 @@ func (r *Read) sendWriteBack() {
 // mayLackWriteBackContent reports whether a Store can need more than isVerified requires: a request table, or the value.
 func (r *Read) mayLackWriteBackContent() bool { return r.group.UsesBallots || r.omitsValue }
 
-// awaitsFollowUps reports whether follow-ups may still save the write-back of c. A member with a truncated page sends none.
-func (r *Read) awaitsFollowUps(c *candidate) bool {
-	if c.version.RecordBallot.IsExclusive() && r.needsNewAckWindow() {
-		return false // Only a Commit could still save it, and the write-back's own follow-ups report that too.
+// awaitsFollowUps reports whether follow-ups may still save a write-back. A member with a truncated page sends none.
+func (r *Read) awaitsFollowUps() bool {
+	if r.needsNewAckWindow() {
+		return false // Only a Commit could still save it, and the replies of the next round report that too.
 	}
 	return !r.isInWriteBurst() && r.isPostponed(r.startedAt+r.group.Plan.FollowUpDelay)
 }
