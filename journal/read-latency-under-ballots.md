@@ -40,6 +40,29 @@ Commit 1ee96f0 shortened the reads that overlap an edit. Before it, `hot-edits` 
 In `GatewayBursts` at 1a50f77, 200 PATCHes through two gateways took at most 0.45 s in 90 bursts beside two liars. 200 PUTs took up to 1.05 s.
 [That tail has been fixed](queue-under-ballots.md), and was not measured on this machine again.
 
+## Causes of the slow operations
+
+These come from traces of every request and reply. The figures are **single runs on four busy cores, not alternated**, so they do not settle the bound. `edits` ran at a third of its rate, with 3,000 records.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| In `hot-mixed`, a Prepare got a promise from one member in a gap between plain writes. That member then refused their Stores for seconds. | A Prepare needs a ticket while plain writes overlap. | Put p99 138, 162; read p99 54, 59 | 182; 64: no gain by itself |
+| After an inspection, a read waited for follow-ups that could not count. | It starts its second round at once. | Read p99 64 | 49 |
+| | That, and it asks for new pages (not kept) | 49 | 52 |
+| A write took its ninth and tenth members for silent, and started a new window just before they answered. | Its waits cover each member that answers sooner than a second round would. | `edits`: write p99 116 | 112 |
+| A liar completed the Prepare's quorum, so the Store lacked the last correct member's inspection. | The Prepare waits briefly until q members have reported the base. | 112 | 96 |
+| The wait had no margin for the fsync. | It has 5 ms. | | Not measured alone |
+
+With all of them, one run of `hot-mixed` had a read p99 of 44 ms and a Put p99 of 63 ms. One run of 0.4.0 had 36 and 61 ms.
+
+These leads are open:
+
+- One or two members whose shared promise is ahead of the others' still refuse every plain write, until b+1 members are ahead.
+- In a shortened `SustainedPatches/100B`, 4 of 300 Stores were preempted, and the slowest reads overlapped one. Probably a Prepare without a ticket had got the turn on a few members. Untested: require a ticket while the queue has a finished one. In the traces that were read, fetching the table mostly took under 5 ms.
+- A read whose empty ballot is declined asks for no new pages until its next retry, which once took 1 s. Untested: call `refreshPages` then.
+- A plain write of an edited hot record needs a declined Query, up to two turns of other writers, and the delivery of its value. The delivery could overlap the wait.
+- Under half the load of `soak-conditional`, beside a link with 400 ms of delay and an inflating server, the worst second's read p99 was 112 ms against 0.4.0's 42 ms, in one run each. This is not diagnosed.
+
 ## Runs that the host spoiled
 
 In these runs the virtual CPUs waited for the host for 500 to 2,300 s in all, against under 50 s in the others.
