@@ -63,8 +63,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(undecidedMetric, len(report.Undecided))
 	sendGauge(suspectsMetric, len(report.Suspects))
 	sendGauge(laggingMetric, len(report.Lagging))
-	for serverID, count := range report.Backlog {
-		sendGauge(backlogMetric, count, serverID)
+	for _, server := range c.coordinator.Map().Servers {
+		sendGauge(backlogMetric, report.Backlog[server.ID], server.ID)
 	}
 	for _, suspect := range report.Suspects {
 		sendCounter(forgeriesMetric, suspect.DigestMismatches, suspect.ID, suspect.Site, "digest_mismatch")
