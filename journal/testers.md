@@ -201,7 +201,7 @@ Both finds repeated in two of two runs at 73038db5, and their controls passed. T
 | ID | Promises | Steps and result | Cause |
 |---|---|---|---|
 | fleet-1 | X10, R3 | Run `fleet publish` in a new cluster, and interrupt a whole restore. The remaining records read as not found, and `status` exits with 0. | `HasValue` counts the hosts' records, so the restore suspends nothing. |
-| fleet-2 | K18 | Run `key add`, `fleet publish`, `cert issue` for a host's new private key, and `key activate`. The activation succeeds, and that host cannot write. | `CheckActivation` compares the key IDs, and not the recipients. |
+| fleet-2 | K18 | Run `key add`, `fleet publish`, `cert issue` for a host's new private key, and `key activate`. The activation succeeds, and that host cannot write. | `CheckActivation` compared the key IDs, and not the recipients. Fixed: it reads each host's record. |
 
 | Area | Lead |
 |---|---|

@@ -14,7 +14,6 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/pki"
 )
 
 func newKeyCommand() *cobra.Command {
@@ -75,7 +74,7 @@ The command does not wait for a running membership change.`,
 	return command
 }
 
-func checkKeyIsPublished(command *cobra.Command, id envelope.KeyID, authority *pki.Authority) error {
+func checkKeyIsPublished(command *cobra.Command, id envelope.KeyID, admin config.Client) error {
 	if isSkipped, err := command.Flags().GetBool("unpublished"); isSkipped || err != nil {
 		return err
 	}
@@ -84,7 +83,7 @@ func checkKeyIsPublished(command *cobra.Command, id envelope.KeyID, authority *p
 		return err
 	}
 	defer store.Close()
-	if err := fleet.CheckActivation(command.Context(), store, id, authority.PublicKey()); err != nil {
+	if err := fleet.CheckActivation(command.Context(), store, id, admin); err != nil {
 		return fmt.Errorf(`%w; run "maskstore fleet publish", or pass --unpublished if you have copied the secrets file`, err)
 	}
 	return nil
@@ -107,7 +106,7 @@ func runKeyActivate(a *administration, arguments []string) error {
 		if err := provision.CheckActivation(secrets, current, id); err != nil {
 			return err
 		}
-		return checkKeyIsPublished(a.command, id, authority)
+		return checkKeyIsPublished(a.command, id, a.configuration)
 	}, provision.ListEarlierKeys(secrets, id)...)
 	if err != nil {
 		return err

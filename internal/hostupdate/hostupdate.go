@@ -59,6 +59,12 @@ func IsCurrent(document, certificatePEM []byte, secrets *envelope.Secrets, autho
 		parsed.CertificatePEM == string(certificatePEM) && slices.Equal(parsed.ValueKeyIDs, secrets.ListValueKeyIDs())
 }
 
+// HasValueKey reports whether document is a result of Sign that delivers keyID.
+func HasValueKey(document []byte, keyID envelope.KeyID, authorityKey ed25519.PublicKey) bool {
+	var parsed update
+	return format.Parse(document, authorityKey, &parsed) == nil && slices.Contains(parsed.ValueKeyIDs, keyID)
+}
+
 // Install verifies document, adds its value keys to keyring, and saves its certificate if that expires later.
 // An old document therefore changes nothing, and another host's does not decrypt.
 func Install(document []byte, credentials *pki.Credentials, keyring *envelope.Keyring) error {

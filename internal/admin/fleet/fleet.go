@@ -6,14 +6,12 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/admin/provision"
-	"pickett.example/maskstore/internal/cluster/signing"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/hostupdate"
@@ -21,18 +19,12 @@ import (
 )
 
 const (
-	// summaryKey names the record of the last complete publication. It is absent in a cluster that distributes files.
-	summaryKey = envelope.HostKeyPrefix + "summary"
+	// markerKey names a record that exists once a publication has begun. It is absent in a cluster that distributes files.
+	markerKey  = envelope.HostKeyPrefix + "summary"
+	markerText = "maskstore-publication/1\n"
 
 	concurrency = 256
 )
-
-var summaryFormat = signing.Format{Header: "maskstore-publication/1\n", MaxBytes: 1 << 20}
-
-// summary is the JSON line of the signed document under summaryKey.
-type summary struct {
-	ValueKeyIDs []envelope.KeyID `json:"value_key_ids"`
-}
 
 // Publication is what Publish delivers, and to whom.
 type Publication struct {
@@ -67,36 +59,25 @@ type Report struct {
 // Publish writes the record of each host that does not have the current one, and calls reportHost for every host.
 // It may be interrupted and repeated.
 func (p Publication) Publish(ctx context.Context, store *records.Store, reportHost func()) (Report, error) {
-	// Without a summary, CheckActivation would accept any key after an interrupted first publication.
+	// The marker comes first, so that CheckActivation also notices an interrupted first publication.
 	isWritten := func(document []byte) bool { return len(document) > 0 }
-	if _, err := ensureRecord(ctx, store, summaryKey, isWritten, p.newSummarySigner(nil)); err != nil {
+	encodeMarker := func() ([]byte, error) { return []byte(markerText), nil }
+	if _, err := ensureRecord(ctx, store, markerKey, isWritten, encodeMarker); err != nil {
 		return Report{}, err
 	}
 	var writtenCount atomic.Int64
-	hosts, hostsCtx := errgroup.WithContext(ctx)
-	hosts.SetLimit(concurrency)
-	for _, certificate := range p.certificates {
-		if hostsCtx.Err() != nil {
-			break
+	err := visitHosts(ctx, p.certificates, func(ctx context.Context, certificate issued.Certificate) error {
+		defer reportHost()
+		hasWritten, err := p.publishToHost(ctx, store, certificate)
+		if hasWritten {
+			writtenCount.Add(1)
 		}
-		hosts.Go(func() error {
-			defer reportHost()
-			hasWritten, err := p.publishToHost(hostsCtx, store, certificate)
-			if hasWritten {
-				writtenCount.Add(1)
-			}
-			return err
-		})
-	}
-	if err := errors.Join(hosts.Wait(), ctx.Err()); err != nil {
+		return err
+	})
+	if err != nil {
 		return Report{}, err
 	}
-	report := Report{HostCount: len(p.certificates), WrittenCount: int(writtenCount.Load())}
-	return report, writeRecord(ctx, store, summaryKey, p.newSummarySigner(p.secrets.ListValueKeyIDs()))
-}
-
-func (p Publication) newSummarySigner(keyIDs []envelope.KeyID) func() ([]byte, error) {
-	return func() ([]byte, error) { return summaryFormat.Sign(summary{keyIDs}, p.signingKey) }
+	return Report{HostCount: len(p.certificates), WrittenCount: int(writtenCount.Load())}, nil
 }
 
 func (p Publication) publishToHost(ctx context.Context, store *records.Store, certificate issued.Certificate) (hasWritten bool, err error) {
@@ -107,43 +88,74 @@ func (p Publication) publishToHost(ctx context.Context, store *records.Store, ce
 	return ensureRecord(ctx, store, hostupdate.FormatKey(certificate.Identity), isCurrent, signDocument)
 }
 
-// ensureRecord calls writeRecord unless isCurrent accepts the record's value. A breached client may have stored anything there.
+// ensureRecord stores the result of encodeDocument unless isCurrent accepts the record's value.
 func ensureRecord(
-	ctx context.Context, store *records.Store, key string, isCurrent func([]byte) bool, signDocument func() ([]byte, error),
+	ctx context.Context, store *records.Store, key string, isCurrent func([]byte) bool, encodeDocument func() ([]byte, error),
 ) (hasWritten bool, err error) {
-	record, err := store.Read(ctx, key)
-	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
-		return false, fmt.Errorf("read %s: %w", key, err)
+	document, err := readDocument(ctx, store, key)
+	if err != nil || isCurrent(document) {
+		return false, err
 	}
-	if isCurrent(record.Value) {
-		return false, nil
-	}
-	return true, writeRecord(ctx, store, key, signDocument)
-}
-
-func writeRecord(ctx context.Context, store *records.Store, key string, signDocument func() ([]byte, error)) error {
-	document, err := signDocument()
-	if err == nil {
+	if document, err = encodeDocument(); err == nil {
 		_, err = store.Write(ctx, records.WriteRequest{Key: key, Change: records.Put{Value: document}, IsBulk: true})
 	}
 	if err != nil {
-		return fmt.Errorf("write %s: %w", key, err)
+		return false, fmt.Errorf("write %s: %w", key, err)
 	}
-	return nil
+	return true, nil
+}
+
+// readDocument returns nil for a value that does not decrypt, because a breached client may have stored anything.
+func readDocument(ctx context.Context, store *records.Store, key string) ([]byte, error) {
+	record, err := store.Read(ctx, key)
+	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	return record.Value, nil
 }
 
 // CheckActivation returns an error if Publish has ever run in the cluster, but has not delivered keyID to every host.
-func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.KeyID, authorityKey ed25519.PublicKey) error {
-	record, err := store.Read(ctx, summaryKey)
+// It reads each host's record, because the administrator may have issued certificates since the publication.
+func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.KeyID, admin config.Client) error {
+	marker, err := store.Read(ctx, markerKey)
 	if err != nil {
 		return fmt.Errorf("cannot tell whether value key %s is published: %w", keyID, err)
 	}
-	if record.Version.IsZero() {
+	if marker.Version.IsZero() {
 		return nil
 	}
-	var published summary
-	if summaryFormat.Parse(record.Value, authorityKey, &published) != nil || !slices.Contains(published.ValueKeyIDs, keyID) {
-		return fmt.Errorf("value key %s is not published to every host", keyID)
+	authority, err := admin.LoadAuthority()
+	if err != nil {
+		return err
 	}
-	return nil
+	issuer, err := provision.OpenIssuer(admin)
+	if err != nil {
+		return err
+	}
+	recipients, err := issuer.ListRecipients()
+	if err != nil {
+		return err
+	}
+	return visitHosts(ctx, recipients, func(ctx context.Context, certificate issued.Certificate) error {
+		document, err := readDocument(ctx, store, hostupdate.FormatKey(certificate.Identity))
+		if err == nil && !hostupdate.HasValueKey(document, keyID, authority.PublicKey()) {
+			return fmt.Errorf("value key %s is not published to every host: %s lacks it", keyID, certificate.ID)
+		}
+		return err
+	})
+}
+
+// visitHosts calls visit concurrently for each certificate, and stops at the first error.
+func visitHosts(
+	ctx context.Context, certificates []issued.Certificate, visit func(context.Context, issued.Certificate) error,
+) error {
+	hosts, hostsCtx := errgroup.WithContext(ctx)
+	hosts.SetLimit(concurrency)
+	for _, certificate := range certificates {
+		if hostsCtx.Err() != nil {
+			break
+		}
+		hosts.Go(func() error { return visit(hostsCtx, certificate) })
+	}
+	return errors.Join(hosts.Wait(), ctx.Err())
 }

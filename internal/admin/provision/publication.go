@@ -22,6 +22,12 @@ func (i *Issuer) PreparePublication(ctx context.Context) (*envelope.Secrets, []i
 	if err := i.checkSecrets(secrets); err != nil {
 		return nil, nil, err
 	}
+	recipients, err := i.ListRecipients()
+	return secrets, recipients, err
+}
+
+// ListRecipients returns the certificate of each client that a publication must reach.
+func (i *Issuer) ListRecipients() ([]issued.Certificate, error) {
 	var recipients []issued.Certificate
 	current, err := i.ListCurrent()
 	for _, certificate := range current {
@@ -29,5 +35,5 @@ func (i *Issuer) PreparePublication(ctx context.Context) (*envelope.Secrets, []i
 			recipients = append(recipients, certificate.Certificate)
 		}
 	}
-	return secrets, recipients, err
+	return recipients, err
 }

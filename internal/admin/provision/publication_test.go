@@ -116,6 +116,16 @@ func TestFleetGetsRenewalsAndKeysWithoutAFailedCall(t *testing.T) {
 	}
 }
 
+func TestActivationRefusesAKeyThatAHostIssuedAfterThePublicationLacks(t *testing.T) {
+	c := startCluster(t)
+	keyID := c.addValueKey()
+	c.runCommand(0, "fleet", "publish")
+	c.createExpiringWorkstation("ward-new")
+	c.expectText(c.runFailingCommand(1, "key", "activate", keyID), "ward-new lacks it")
+	c.runCommand(0, "fleet", "publish")
+	c.runCommand(0, "key", "activate", keyID)
+}
+
 func TestClientWithAnExpiringCertificateFetchesItsRenewalAtOpen(t *testing.T) {
 	c := startCluster(t)
 	configPath := c.createExpiringWorkstation("ward")
