@@ -12,6 +12,7 @@ import (
 var (
 	testCitationPattern   = regexp.MustCompile(`\b((?:Test|Fuzz|Benchmark)[A-Z]\w*)`)
 	testDefinitionPattern = regexp.MustCompile(`(?m)^func ` + testCitationPattern.String() + `\(`)
+	relativeLinkPattern   = regexp.MustCompile(`\]\(([^):#\s]+)[#)]`)
 )
 
 // findNames maps the first group of each match of pattern to a file under root that has the suffix and contains it.
@@ -46,5 +47,27 @@ func TestManualCitesOnlyExistingTests(t *testing.T) {
 	}
 	if citationCount == 0 {
 		t.Error("the manual cites no test, expected those of docs/guarantees.md")
+	}
+}
+
+func TestRelativeLinksNameExistingFiles(t *testing.T) {
+	linkCount := 0
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md"} {
+		paths, _ := filepath.Glob(pattern) // The patterns are valid.
+		for _, path := range paths {
+			contents, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, match := range relativeLinkPattern.FindAllStringSubmatch(string(contents), -1) {
+				linkCount++
+				if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
+					t.Errorf("%s has a dead link: %v", path, err)
+				}
+			}
+		}
+	}
+	if linkCount == 0 {
+		t.Error("found no relative link, expected those of the README")
 	}
 }

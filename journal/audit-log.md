@@ -31,7 +31,7 @@ Refusing has two consequences that I missed at first:
 
 ## Durability
 
-This was the first decision. Since [a power loss lost entries](bug-audit-entry-not-synced.md), the gateway syncs before it responds, and concurrent requests share the fsync.
+This was the first decision. Since [a power loss lost entries](bugs/audit-entry-not-synced.md), the gateway syncs before it responds, and concurrent requests share the fsync.
 
 Appending 220 bytes, three rounds of 500, on a busy 32-core AMD EPYC virtual machine:
 
@@ -76,7 +76,7 @@ Further cases:
 ## Segment files
 
 By 0.4.0 the log had 932 lines, about half of them to survive `copytruncate`: a buffer of recent entries, a second copy of it in two spool files, and their replay.
-Nine bug files concern that machinery. It still [lost entries](bug-copytruncate-loses-audit-entries.md), because the gateway cannot see when another program makes its copy.
+Nine bug files concern that machinery. It still [lost entries](bugs/copytruncate-loses-audit-entries.md), because the gateway cannot see when another program makes its copy.
 Each restart after a rename also appended the rotated entries again.
 
 The rule is now that only the gateway changes a file that it is still writing. `internal/audit` writes segments, and renames each one when it is complete.

@@ -274,8 +274,8 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | 1af8167, 267bc13 | Import's model also checks vacated charts. One test expects its conflict earlier, and five mutations changed. | Not weaker (tools10). |
 | fd8850e | The test of a full audit pipe was replaced, and another waits for a correction. | Stricter, and as strict (clients10). The first no longer covers corrections. |
 | fd517ca | Two mutations of disk positions follow the code. | Stricter, and as strict (recovery9, core10) |
-| bc6aca5 | The checker [counts an ignored server's copy toward a late result](bug-late-store-completes-after-a-loss.md). | **Weaker** (recovery11): it requires no sync of that copy, and counts a server that any recovery has ignored. **Undone.** |
-| The fix of simulator-21 | The checker [counts the second loss of a returned version](bug-write-below-a-version-after-recover.md). It accepts more runs. | Accepted (core12): it excuses only losses that T6 allows, and its test bounds it on both sides. It does not check why the last copy vanished. |
+| bc6aca5 | The checker [counts an ignored server's copy toward a late result](bugs/late-store-completes-after-a-loss.md). | **Weaker** (recovery11): it requires no sync of that copy, and counts a server that any recovery has ignored. **Undone.** |
+| The fix of simulator-21 | The checker [counts the second loss of a returned version](bugs/write-below-a-version-after-recover.md). It accepts more runs. | Accepted (core12): it excuses only losses that T6 allows, and its test bounds it on both sides. It does not check why the last copy vanished. |
 | 0652835, 5654b78 | Two expected failures became passing tests. | Both are stricter (core12, recovery11). |
 | e887d5f | A test of the shard's format replaced an expected failure that no refusal could pass. | Acceptable, but **narrower** (tools12): it runs no undo, and missed tools12-3. |
 | 807e65f | An expected failure became a test of four cases. | Stricter (a reader of the manual) |
@@ -283,7 +283,7 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | d6734d9 | The mutation `ledger-without-rows-is-not-stored`, which no test caught, removes more. | **Slightly weaker** (the same reader): nothing shows that the term for `ClientPatients` alone is needed. |
 | 89f2c61, 3072420 | Two tests keep their steps and gain cases. | Stricter (core13) |
 | 43dee3d, 04c52fa, 896651d, cdf434f, 3354d08 | Scripts replace failing seeds, and mutations follow the code. | As strict (core13) |
-| f5d2189 | After seed 138388300 stalled, the progress check [counts an ignored server without records as a lost disk](bug-run-stalls-with-all-servers-after-a-loss.md). That permits another `recover`, `settle`, and an early end of the check with q servers. | **Weaker for progress**, but justified by F6, and accepted (core13). The counts of 500 seeds are unchanged. |
+| f5d2189 | After seed 138388300 stalled, the progress check [counts an ignored server without records as a lost disk](bugs/run-stalls-with-all-servers-after-a-loss.md). That permits another `recover`, `settle`, and an early end of the check with q servers. | **Weaker for progress**, but justified by F6, and accepted (core13). The counts of 500 seeds are unchanged. |
 | 4630050 | The expected failure of tools10-3 became a passing test. | As strict (the reader of the manual) |
 | 6f07cad, eed8a6f, 8b0f4c2, 0c97ddd, 2a38f1f, 45a3cc0, aaa88df | Tests and mutations follow the fixes of `restore` and `recover`. | As strict, and aaa88df is stricter (recovery14). |
 | a756454 | `TestProposalOnALostImportIsLeftForSettle` chooses its candidate by index, because `settle` now offers the deletion too. | **Slightly weaker**, but justified (recovery14) |

@@ -34,7 +34,7 @@ Seven cases pass. [The manual](../docs/limits.md) states them. Each keeps its te
 - **The case.** A writer has q-1 acknowledgements when its clock stops. Those disks are lost. Server S stores the value and replies. The administrator runs `recover` and ignores S. The writer resumes, and reports success.
 - **The twin.** The same pause, without a lost disk or a recovery.
 - **Same inputs.** S knows nothing of the loss when it replies, so the writer has the same replies and clock readings. `recover` reaches neither a copy nor the writer.
-- **Refusing both** refuses every write, since a stopped clock leaves no trace. Further rounds do not help: the pause can follow the last one. One was built, and [failed for that reason](bug-late-store-completes-after-a-loss.md).
+- **Refusing both** refuses every write, since a stopped clock leaves no trace. Further rounds do not help: the pause can follow the last one. One was built, and [failed for that reason](bugs/late-store-completes-after-a-loss.md).
   For clients and the administrator, the case equals a write that was acknowledged just before all its holders were lost or ignored.
 - **Test:** `TestIgnoredServerCompletesNoWriteAfterALoss`.
 

@@ -94,13 +94,13 @@ Only four writes at a time may outgrow their reservations, so two cases had time
 
 Behind nginx with Debian's `http` settings and default proxy settings, at 95a70ca, 28 callers ran the manual's edit loop on 12 lists through two gateways. Four more sent patches, and four plain PUTs.
 The gateways were killed seven times, and paused five times for up to 65 s. nginx logged 93 failed attempts of a PUT.
-Of 12,944 acknowledged edits, 4,950 patches and 5,807 plain PUTs, none was lost, no entry was added twice, and no read was stale. Without request IDs, six kills at 81f021f gave ten violations, among them [duplicates](bug-repeated-write-gets-412.md).
+Of 12,944 acknowledged edits, 4,950 patches and 5,807 plain PUTs, none was lost, no entry was added twice, and no read was stale. Without request IDs, six kills at 81f021f gave ten violations, among them [duplicates](bugs/repeated-write-gets-412.md).
 
 ## One memory for all requests
 
 Release 0.4.0 had five memory budgets and three semaphores, each added for one bug. Three faults came from what lay between them:
 
-- Together they allowed more than the process had, and small patches reserved nothing ([clients12-lead-2](bug-combined-limits-exceed-data-limit.md)).
+- Together they allowed more than the process had, and small patches reserved nothing ([clients12-lead-2](bugs/combined-limits-exceed-data-limit.md)).
 - Reads waited for the audit log outside every limit, even after their connections were closed. With a stalled disk at 5,500 operations a second, the gateway reached 757 to 1,010 MiB.
 - Operations without a quorum held the 512 slots for their 10 s. With 15 of 60 sites cut off, 72% of the reads failed, although 99% of the records were readable.
 

@@ -12,7 +12,7 @@ A comparison of release 0.4.0 with the standards and programs around the gateway
 | A reused ID with another body is executed. The draft of `Idempotency-Key` recommends 422. | Not changed. 0.4.0 documents such a request as a new write, and it can never acknowledge another edit. Detecting it would need a second digest in each entry of every record's request table. | `TestRepeatedWriteIsRecognizedByItsRequestID` |
 
 Refusing a write without an ID breaks a plain `curl -X PUT`. The alternatives do not work: the gateway cannot make an ID up, because
-[a repetition and a new write have the same bytes](bug-repeated-blind-write-erases-patch.md), and advice to disable repetition does not reach a library's default.
+[a repetition and a new write have the same bytes](bugs/repeated-blind-write-erases-patch.md), and advice to disable repetition does not reach a library's default.
 
 ## RFC 9110
 

@@ -66,7 +66,7 @@ A model-run tester of the real commands then found five more ways to mix two per
 A name that a client had added also made an upgraded ledger lose its person, which blocked a correct map (bindings-10).
 
 `TestNoChartMixesTwoPersons` passed the 50,000 seeds from 400000 on, before the fixes of bindings-6, -10, -12 and -13. With ballots, the fuzzer of the real commands passed 304 of 306 seeds.
-In one, its operator did not expect a documented refusal. The other is [an open bug](bug-dry-run-omits-a-minority-write.md).
+In one, its operator did not expect a documented refusal. The other is [an open bug](bugs/dry-run-omits-a-minority-write.md).
 
 ## Cost
 

@@ -46,7 +46,7 @@ A write that replaces a list without naming its version erases the provenance, a
 Such a write can equally drop any imported entry. Keeping the mark would need a read before every such write.
 
 Import does not mark the lists that an unfinished run has yet to reach, or a chart that an unbound patient only claims. The first are as current as
-before that run, and the resources that the second lacks may be another person's. It does mark a bound chart that has missed an export; see bug-list-that-missed-an-export-reads-as-complete.md.
+before that run, and the resources that the second lacks may be another person's. It does mark a bound chart that has missed an export; see bugs/list-that-missed-an-export-reads-as-complete.md.
 
 A read of a marked list costs no more than an ordinary one. These are medians of 21 reads, with the reader and ten servers on three cores:
 

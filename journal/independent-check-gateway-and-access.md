@@ -37,10 +37,10 @@ In every run, the checker also had to detect a planted stale read and removed au
 
 | ID | Bug |
 |---|---|
-| segments-1 | [A batch returned an incomplete list without its mark, and could crash the gateway.](bug-batch-serves-an-unmarked-incomplete-list.md) |
-| access-1 | [After the renewal of an agent's certificate, no restarted server became active.](bug-renewed-agent-is-not-admitted.md) |
-| segments-2 | [Batches with one unreadable key starved the other batches.](bug-batches-without-a-quorum-starve-other-batches.md) |
-| access-2 | [Emptied servers delayed the recovery of an intact group.](bug-emptied-servers-delay-an-admission.md) |
+| segments-1 | [A batch returned an incomplete list without its mark, and could crash the gateway.](bugs/batch-serves-an-unmarked-incomplete-list.md) |
+| access-1 | [After the renewal of an agent's certificate, no restarted server became active.](bugs/renewed-agent-is-not-admitted.md) |
+| segments-2 | [Batches with one unreadable key starved the other batches.](bugs/batches-without-a-quorum-starve-other-batches.md) |
+| access-2 | [Emptied servers delayed the recovery of an intact group.](bugs/emptied-servers-delay-an-admission.md) |
 
 Each bug showed in two runs, and not in a control without its trigger. Each reproduction passes with the fix, and each new test fails without it.
 

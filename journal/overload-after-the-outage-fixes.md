@@ -1,7 +1,7 @@
 # Failed operations before and after the fixes of the client's outages
 
-Those fixes weaken three overload controls: [the deadline filter](bug-deadline-filter-sustains-itself.md), [a server's limit](bug-slow-client-throttles-idle-servers.md) and
-[a client's window](bug-longer-route-taken-for-congestion.md). These runs check that a real overload does not fail more operations for it.
+Those fixes weaken three overload controls: [the deadline filter](bugs/deadline-filter-sustains-itself.md), [a server's limit](bugs/slow-client-throttles-idle-servers.md) and
+[a client's window](bugs/longer-route-taken-for-congestion.md). These runs check that a real overload does not fail more operations for it.
 
 Each scenario ran three times, alternating between 5295b29 and a build of about cd5c69b, with `GOMAXPROCS=2`. All nodes shared one machine, whose 32 cores had a load average of 25 to 100, so small differences mean nothing.
 
@@ -20,7 +20,7 @@ Each scenario ran three times, alternating between 5295b29 and a build of about 
 
 ## `congestion` after the later fixes
 
-Each build ran twelve times, beside the others, at a load average near 100. The two intermediate builds had [the further probes](bug-lost-store-is-repeated-late.md) switched off.
+Each build ran twelve times, beside the others, at a load average near 100. The two intermediate builds had [the further probes](bugs/lost-store-is-repeated-late.md) switched off.
 
 | Build | Mean of failed operations | Range |
 |---|---|---|

@@ -75,7 +75,7 @@ Each of its calls still holds the turn for up to a second, and its own p99 rose 
 
 - **A refusal has its entry at the anchor.** The model had no failing patches, and skipped an announcement only if the horizon was above its anchor. A refused patch keeps the ETag, so after its entry's eviction a stale announcement could still have applied it. The table now keeps a refusal horizon. Testing "at or above" instead would have stopped all batching after a restore, which puts the horizon at the current position.
 - **Only a patch's writer applies other patches.** In the model any writer did. The ETag of a PUT would then have named a value that its caller had not seen, and its next conditional write would have erased those patches.
-- **An announcement names one value.** See [the bug](bug-abandoned-write-follows-a-later-edit.md).
+- **An announcement names one value.** See [the bug](bugs/abandoned-write-follows-a-later-edit.md).
 - **A writer whose Store has failed insists on its turn.** Otherwise the members made its ticket wait for the Commit of its own version, while readers had to run empty ballots. Beside two forging members, that change alone lowered the read p99.9 of `edits-two-lying` from 260, 192 and 407 ms to 96, 153 and 198 ms, in alternated runs.
 
 ## The cost

@@ -59,4 +59,4 @@ The last row still exposed a real fault: every member decoded the whole request 
 Commit 81b1df8 creates new clusters with ballots, and its successor reverts it. With it, the two cases above miss their bound, and two tests in `test/e2e` fail:
 in `TestByzantineServers` the forgers refuse requests instead of lying, and in `TestRecoveredPartitionsAwaitTheRestore` a `settle --choose` exits with 1. [Agents' endorsements](agent-endorsements.md#what-the-gate-broke) caused both.
 That commit also lets import and restore replace a value that does not decrypt, and has the expected failure of network-20. Commit fd11d57 applies it again.
-[ballots-lead-1](bug-writers-starve-a-catch-up.md) was one failure of `TestRecoveryWithBallots` at 44b24f2 on overloaded cores, in which a record with four pending holders stayed undecided.
+[ballots-lead-1](bugs/writers-starve-a-catch-up.md) was one failure of `TestRecoveryWithBallots` at 44b24f2 on overloaded cores, in which a record with four pending holders stayed undecided.

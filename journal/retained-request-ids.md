@@ -2,7 +2,7 @@
 
 ## The problem
 
-A request table kept 1,024 entries, which [a burst replaced in 2 s](bug-burst-evicts-a-recent-request.md). A repetition then took effect twice.
+A request table kept 1,024 entries, which [a burst replaced in 2 s](bugs/burst-evicts-a-recent-request.md). A repetition then took effect twice.
 Every HTTP write has an ID, and release 0.4.0 sustained 100 patches a second on one record. That is 90,000 IDs in 15 minutes.
 
 ## Options

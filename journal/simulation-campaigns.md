@@ -91,7 +91,7 @@ Every 25th seed loses a group. Five of these failures were errors of the checker
 | 110316850 | 4b76787 | A server refused the map | It had stopped on a full disk, which no longer counts as a refusal. |
 | 110378975 | 4b76787 | No progress | The checker forbade a second `recover`, although an old disk had missed the first one and was incomplete, beside a lost one. An old disk that has missed a recovery now counts as lost. |
 | 110320900, 110335675 | 4b76787 | A stable version was excluded | A read had its replies before every correct disk was lost, and its clock then stood still until after `recover`. It returned a version that was current during the call. That version now counts as lost, and the history must place it before the loss. The checker requires that it was stable or at a write quorum during the call, and that the clock has since stopped and run for less than 10 s. |
-| 115029450, 115029850, 115128350 | Before 8b139c2 | A server refused the map; no progress | Two faults of [the rule for unread copies](bug-silent-returned-disks-are-erased.md), fixed in the server. |
+| 115029450, 115029850, 115128350 | Before 8b139c2 | A server refused the map; no progress | Two faults of [the rule for unread copies](bugs/silent-returned-disks-are-erased.md), fixed in the server. |
 | 121155325 with `--patches` | 8a8e6f4 | A stable version was excluded | A write had q acknowledgements from before the loss, and its clock stood still until after `recover`. One member had returned to a snapshot after its acknowledgement, so no q held the version at once. The protocol counts that acknowledgement until the member's catch-up, and now the checker does too. |
 
 ## Ballots as the default
@@ -101,7 +101,7 @@ All three campaigns used `--ballots by-seed`, and seeds from 300,000,000, 301,00
 | Source | Seeds | Stalls |
 |---|---|---|
 | fd11d57 | 114,000 | 3 |
-| With [reservations](bug-writers-starve-a-catch-up.md) | 46,000 | 0 |
+| With [reservations](bugs/writers-starve-a-catch-up.md) | 46,000 | 0 |
 | With steady writers in every seed that has ballots from its start | 82,000 | 34 |
 
 - In seed 301016443, most members stayed undecided beside waiting writers, as in ballots-lead-1.

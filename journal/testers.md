@@ -82,7 +82,7 @@ The checks shared 32 cores, mostly at a load average of 60 to 150.
 | The 30-minute `soak-conditional` | 8d300b8 | **Failed.** Its 15,403,000 operations were linearizable, but 18,374 failed, and one of 26 wiped servers was not active after three minutes. The overload is the probable cause. It has not run on an idle machine. |
 | The 159 reproductions of 0.3.0 | 8d300b8 | 151 pass, edits-3 and gateway-2 show their bugs, and six stop at a step that needs adapting. Of the controls, 155 pass and four stop there. |
 | A million new seeds | 6ce0a5f | Two stalls, and no violation of safety. A later range stopped at 838,000, with two more stalls. Neither has fb5591d. |
-| Import's fuzzer of the real commands | 20dc01f | 322 seeds pass, and [one fails](bug-dry-run-omits-an-update.md). The model test last ran 50,000 seeds at 649a390. |
+| Import's fuzzer of the real commands | 20dc01f | 322 seeds pass, and [one fails](bugs/dry-run-omits-an-update.md). The model test last ran 50,000 seeds at 649a390. |
 | An upgrade from 0.3.0 under load | 1b110c4 | No violation |
 | Gateways behind nginx | fb5591d | No violation in 17,706 operations and 23 faults |
 | The gateway's 12 memory cases under `ulimit -d` of 512 MiB | 179b7f7 | All pass. clients12-lead-2 is open. |

@@ -1,0 +1,162 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed.
+An entry describes the code at the time of its decision. [The manual](../README.md#manual) describes the current code.
+
+[bugs/](bugs) has one file for each bug, with its symptom, cause, fix and failed attempts. `grep -rl ID journal` finds a bug by its ID.
+
+## Reads and writes
+
+- [Quorum sizing](quorum-sizing.md)
+- [The read rule](read-rule.md)
+- [Pages, follow-ups and the read's decision](bounded-reads.md)
+- [Write-back and Commit](write-back.md)
+- [The timestamp rule](timestamp-rule.md)
+- [Whom a read asks, and for which value](request-plan.md)
+- [Removing abandoned writes](abandoned-writes.md)
+- [Replies that outlive a recovery](expiring-evidence.md)
+- [Clocks of paused virtual machines](paused-machines.md)
+- [Paxos on the record itself](ballots.md)
+- [Ballots on the servers and on the wire](ballots-on-servers.md)
+- [Terms and floors](terms-and-floors.md)
+- [The writers' queue under ballots](queue-under-ballots.md)
+- [Whether ballots slow the reads of a hot record](read-latency-under-ballots.md)
+- [Retaining request IDs for 15 minutes at any rate](retained-request-ids.md)
+- [The cost of the longer version](version-cost.md)
+- [The text of a version](version-text.md)
+- [Patches](patches.md)
+- [Conditional writes](conditional-writes.md) (**superseded** by [ballots.md](ballots.md))
+- [Wrong answers that no rule can prevent](fault-model-limits.md)
+
+## Client and transport
+
+- [A client core that the simulator can run](client-engine.md)
+- [Batching and sharing in the client](client-batching.md)
+- [A client that does less in trouble](client-redesign.md)
+- [Each timer and threshold of the client](client-thresholds.md)
+- [Overload and adaptive liars, on the client's side](client-overload.md)
+- [Overload control](overload-control.md)
+- [Failed operations before and after the fixes of the client's outages](overload-after-the-outage-fixes.md)
+- [One outcome for each error](error-outcomes.md)
+- [Connections](connections.md)
+- [Authenticated datagrams](datagrams.md)
+- [Authenticating a whole message](message-authentication.md)
+- [Cookies that last 16 days](cookie-lifetime.md)
+- [TLS handshake](tls-handshake.md)
+- [Handshake storms with 40,000 workstations](handshake-storms.md)
+- [Large values on slow links](large-values-on-slow-links.md)
+- [Wire changes without an outage](wire-revisions.md)
+- [Latency of a hot record](latency-of-a-hot-record.md)
+- [Recovery of a hot record](recovery-of-a-hot-record.md)
+- [Tuning hot reads on separate machines](wide-area-tuning.md)
+
+## Servers and storage
+
+- [Storage engine: Pebble or a log](storage-engine.md)
+- [Lost blocks, replaced files and full disks](storage-faults.md)
+- [Activating a new cluster, and repeating an operator's steps](activation.md)
+- [Daemons and their environment](daemon-environment.md)
+- [Assumptions about Linux and its file systems](operating-system-assumptions.md)
+
+## Repair and recovery
+
+- [Catch-up: structure and source rules](catch-up.md)
+- [A catch-up that costs in proportion to what differs](catch-up-cost.md)
+- [How repair agents divide the work](agents-divide-the-work.md)
+- [A restarted server admits an agent on other servers' endorsements](agent-endorsements.md)
+- [What a server that keeps losing its disk may cost](refill-priority.md)
+- [Detection without false accusations](detection.md)
+- [Is there a safe rule that leaves no record undecided?](undecided-records.md)
+- [Unstable versions in repair](unstable-versions-in-repair.md)
+- [Stalls, and recovery from the surviving copies](recovery-from-survivors.md)
+- [Settling by the administrator's choice](settle-by-choice.md)
+- [Settling an ID that may be an auxiliary register](settle-and-auxiliary-registers.md) (**superseded** by [ballots.md](ballots.md))
+- [Generations, suspensions and minimum epochs](generations.md)
+- [A membership change that overlaps a recovery](copy-ahead-after-recovery.md)
+
+## Membership and security
+
+- [Placement](placement.md)
+- [Membership change](membership.md)
+- [Two maps of one epoch, and the value key in the map](map-forks.md)
+- [Trust anchor, host state and revocation](trust-and-revocation.md)
+- [A revoked name stays revoked](permanent-revocation.md)
+- [An index of the issued certificates](certificate-index.md)
+- [Renewals and keys through the cluster](fleet-updates.md)
+- [Token scopes](token-scopes.md)
+- [A source belongs to a site](source-sites.md)
+
+## Gateway and interfaces
+
+- [No false "not found" over HTTP](http-errors.md)
+- [Assumptions about HTTP, TLS and systemd](http-assumptions.md)
+- [The gateway's limits and readiness](gateway-limits.md)
+- [The gateway's audit log](audit-log.md)
+- [A FHIR API over the lists](fhir-api.md)
+- [Watches, listings, and reads without a value](watch-and-listing.md)
+- [Latency of the gateway and the command line](command-latency.md)
+- [Defaults that the manual warned against](defaults.md)
+
+## Import and backup
+
+- [Import binds each patient of a source to a chart](import-bindings.md)
+- [Import reads the export's manifest, and refuses what may be missing](import-manifest.md)
+- [Only a complete resource replaces one, and an incomplete list cannot be read by accident](incomplete-lists.md)
+- [Grouping and validating a FHIR export](import-validation.md)
+- [Import fails closed, and can be undone](import-fails-closed.md)
+- [Imports that merge by resource](import-merge.md)
+- [The speed of an import](import-speed.md)
+- [Import and backups are separate packages](import-and-backup-packages.md)
+- [Why import does not stamp each statement with a person](import-identity.md) (**superseded** by [import-bindings.md](import-bindings.md))
+- [What an import or a restore may replace](import-precedence.md) (**superseded** by [import-merge.md](import-merge.md))
+
+## Releases
+
+- [Fixtures of release 0.2.0, and clients of two releases](release-fixtures.md)
+- [Deleting the code for programs before 0.4.0](programs-before-0.4.0.md)
+- [Unfinished changes](unfinished-changes.md)
+
+## Test methods
+
+- [How the simulator checks, and what it found](simulator.md)
+- [The production transport in the simulator](client-load-simulation.md)
+- [Liars that collude without talking](byzantine-test-servers.md)
+- [Checking histories with hundreds of concurrent operations per key](history-checker.md)
+- [A load generator that neither hides nor adds latency](load-generator.md)
+- [The local cluster](local-cluster.md)
+- [Merging histories from many machines](distributed-harness.md)
+- [40,000 independent workstations in the harness](independent-workstations.md)
+- [Measuring the events that reach every workstation](fleet-event-scenarios.md)
+- [Measuring hot records, overload and liars that aim at latency](measuring-overload.md)
+- [A fair etcd to compare against](etcd-tuning.md)
+- [Tests that depended on the machine's speed](speed-independent-tests.md)
+- [Retiring the mutations that only quote source text](retired-mutations.md)
+- [Review of the changed fault tests](changed-fault-tests.md)
+
+## Measurements
+
+- [Targets](targets.md)
+- [The baseline](baseline.md)
+- [A hot record, overload and oversized replies on one machine](one-machine-speed.md)
+- [Bottlenecks at scale](scale-bottlenecks.md)
+- [Operator actions, starts and upgrades under load](fleet-events.md)
+- [Figures of release 0.1.0 on one machine](figures-0.1.0-one-machine.md)
+- [Release 0.1.0 on separate machines](figures-0.1.0-scale.md)
+- [The contract at 0.2.0](figures-0.2.0-scale.md)
+- [The campaigns of 0.2.0](simulation-campaigns.md)
+
+## Reviews and independent checks
+
+- [Promises](promises.md)
+- [Testers of release 0.4.0](testers.md)
+- [An independent check of the promises](independent-check.md)
+- [An independent check of release 0.2.0](independent-check-0.2.md)
+- [Independent check of writes in ballots](independent-check-ballots.md)
+- [An independent check of the gateway and of access](independent-check-gateway-and-access.md)
+- [Independent check of import](independent-check-import.md)
+- [A second reading of the safety-relevant changes since 0.2.0](second-reading-0.3.md)
+- [Review of the datagram construction](datagram-review.md)
+- [Review of Patch](patch-review.md)
+- [An independent review of import](import-review.md)
+- [The faults of release 0.1.0, checked again](release-faults.md)
+- [Faults that operators met in 0.2.0](operational-faults.md)
