@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -101,14 +102,13 @@ func (g *accessGate) hasEnoughEndorsements(current *replica.Replica, agent pki.I
 // handleUnadmittedStatus executes the Status of an agent that counts as a client, but lets it mark the disk as an old copy.
 // That keeps the data and only withdraws it from votes. A group that has lost most disks can endorse no agent,
 // so the mark would otherwise arrive after the first activation by recover, and undo it.
-func handleUnadmittedStatus(current *replica.Replica, request *wire.Request, agent replica.Responder) {
-	role := pki.RoleClient
+func handleUnadmittedStatus(current *replica.Replica, principal access.Principal, request *wire.Request, agent replica.Responder) {
 	if request.Control != nil && request.Control.BootID == current.BootID() {
-		role = pki.RoleAdmin // Unlike an agent, this role gets no record IDs in the reply.
+		principal.Role = pki.RoleAdmin // Unlike an agent, this role gets no record IDs in the reply.
 		request = new(*request)
 		request.Control = &wire.ControlRequest{BootID: request.Control.BootID}
 	}
-	current.Handle(clock.Now(), role, request, admissionNotifier{agent})
+	current.Handle(clock.Now(), principal, request, admissionNotifier{agent})
 }
 
 // admissionNotifier sets NeedsAdmission in the reply to a Status.

@@ -21,6 +21,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/datagram"
@@ -159,20 +160,20 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 func (s *server) handleRequest(client transportserver.Responder, request *wire.Request) {
 	current := s.replica.Load()
 	peer := client.Identity()
-	role := s.gate.getEffectiveRole(current, peer, request.Kind)
+	principal := access.Principal{ID: peer.ID, Role: s.gate.getEffectiveRole(current, peer, request.Kind)}
 	switch {
 	case request.Kind == wire.KindEndorse || request.Kind == wire.KindAdmit:
 		client.Respond(s.gate.handleRequest(current, peer, request))
-	case request.Kind == wire.KindStatus && peer.Role == pki.RoleRepair && role != peer.Role:
-		handleUnadmittedStatus(current, request, client)
+	case request.Kind == wire.KindStatus && peer.Role == pki.RoleRepair && principal.Role != peer.Role:
+		handleUnadmittedStatus(current, principal, request, client)
 	case request.Control != nil && len(request.Control.SignedRevocations) > 0:
 		revocations := current.Revocations()
-		current.Handle(clock.Now(), role, request, client)
+		current.Handle(clock.Now(), principal, request, client)
 		if current.Revocations() != revocations {
 			s.checkConnections()
 		}
 	default:
-		current.Handle(clock.Now(), role, request, client)
+		current.Handle(clock.Now(), principal, request, client)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -83,7 +84,7 @@ func (f *fixture) call(role pki.Role, request wire.Request) *wire.Reply {
 	f.liar.Handle(Call{
 		Now: f.now, Caller: pki.Identity{ID: "caller", Role: role}, Request: &request, Connection: f,
 		Replica: func(role pki.Role, request *wire.Request, respond func(*wire.Reply)) {
-			f.replica.Handle(f.now, role, request, responderFunc(respond))
+			f.replica.Handle(f.now, access.Principal{Role: role}, request, responderFunc(respond))
 		},
 		Schedule: func(delay time.Duration, send func()) { f.delay = delay; send() },
 	})

@@ -13,6 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -37,7 +38,7 @@ func (c *benchmarkClient) Respond(reply *wire.Reply) {
 func (c *benchmarkClient) sendRequest(kind wire.Kind, recordNumber int) {
 	c.request.Kind, c.request.Map = kind, c.Map().ID()
 	c.request.Record = xxh3.Hash128Seed(nil, uint64(recordNumber)).Bytes()
-	c.Handle(c.now, pki.RoleRepair, &c.request, c)
+	c.Handle(c.now, access.Principal{Role: pki.RoleRepair}, &c.request, c)
 }
 
 // writeRecord syncs after every 32 writes, and advances the clock as 10,000 writes a second would.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
@@ -59,7 +60,7 @@ func (f responderFunc) Respond(reply *wire.Reply) { f(reply) }
 func (w *workload) send(request wire.Request, onSuccess func(*wire.Reply)) {
 	r := w.replica
 	request.Map = r.Map().ID()
-	r.Handle(w.now, pki.RoleRepair, &request, responderFunc(func(reply *wire.Reply) {
+	r.Handle(w.now, access.Principal{Role: pki.RoleRepair}, &request, responderFunc(func(reply *wire.Reply) {
 		if reply.Status != wire.StatusOK {
 			return
 		}

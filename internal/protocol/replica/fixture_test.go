@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
@@ -137,7 +138,7 @@ func (f *fixture) send(role pki.Role, request wire.Request) *replyRecorder {
 		request.Map = f.Map().ID()
 	}
 	recorder := &replyRecorder{}
-	f.Handle(f.now, role, &request, recorder)
+	f.Handle(f.now, access.Principal{Role: role}, &request, recorder)
 	return recorder
 }
 

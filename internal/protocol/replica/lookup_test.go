@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -46,7 +47,7 @@ func (r *followUpRecorder) Respond(reply *wire.Reply) {
 
 func (f *fixture) subscribe(record wire.RecordID) *followUpRecorder {
 	recorder := &followUpRecorder{}
-	f.Handle(f.now, pki.RoleClient, &wire.Request{Kind: wire.KindRead, Map: f.Map().ID(), Record: record, Window: time.Millisecond}, recorder)
+	f.Handle(f.now, access.Principal{Role: pki.RoleClient}, &wire.Request{Kind: wire.KindRead, Map: f.Map().ID(), Record: record, Window: time.Millisecond}, recorder)
 	return recorder
 }
 

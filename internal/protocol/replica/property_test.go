@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 	"pickett.example/maskstore/internal/storage/memfs"
@@ -179,10 +180,10 @@ func writeAndReadBack(t *testing.T, r *Replica, now time.Duration, w write) {
 	replies := make(chan *wire.Reply, 1)
 	responder := responderFunc(func(reply *wire.Reply) { replies <- reply.Clone() })
 	request := wire.Request{Kind: wire.KindStore, Map: r.Map().ID(), Record: w.record, Version: w.version, Value: w.value, ValueChoice: wire.ValueHighest}
-	r.Handle(now, pki.RoleClient, &request, responder)
+	r.Handle(now, access.Principal{Role: pki.RoleClient}, &request, responder)
 	stored := <-replies
 	for _, request.Kind = range []wire.Kind{wire.KindCommit, wire.KindRead} {
-		r.Handle(now, pki.RoleClient, &request, responder)
+		r.Handle(now, access.Principal{Role: pki.RoleClient}, &request, responder)
 	}
 	if read := <-replies; stored.Status != wire.StatusOK || read.Committed.Less(w.version) || sha256.Sum256(read.Value) != read.ValueVersion.Digest {
 		t.Errorf("version %v: Store status %v, Read status %v, committed %v, value of %v", w.version, stored.Status, read.Status, read.Committed, read.ValueVersion)

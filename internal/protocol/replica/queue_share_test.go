@@ -4,22 +4,16 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
-
-type authenticatedRecorder struct {
-	replyRecorder
-	clientID string
-}
-
-func (r *authenticatedRecorder) Identity() pki.Identity { return pki.Identity{ID: r.clientID} }
 
 func TestOneClientCannotFillTheQueue(t *testing.T) {
 	for _, patch := range [][]byte{nil, make([]byte, wire.MaxAnnouncementBytes)} {
 		f := startFixture(t, newOptions(t))
 		announceTicket := func(clientID string, ticketID uint64) wire.Status {
-			connection, queue := &authenticatedRecorder{clientID: clientID}, &wire.QueueRequest{TicketID: ticketID, Lease: wire.MaxLease}
-			f.Handle(f.now, pki.RoleClient, &wire.Request{Kind: wire.KindAnnounce, Version: getTestSlot(1), Value: patch, Queue: queue}, connection)
+			connection, queue := &replyRecorder{}, &wire.QueueRequest{TicketID: ticketID, Lease: wire.MaxLease}
+			f.Handle(f.now, access.Principal{ID: clientID, Role: pki.RoleClient}, &wire.Request{Kind: wire.KindAnnounce, Version: getTestSlot(1), Value: patch, Queue: queue}, connection)
 			return connection.reply.Status
 		}
 		for ticketID := range uint64(maxTicketCount) {
@@ -37,9 +31,9 @@ func TestOneClientCannotFillTheQueue(t *testing.T) {
 func TestWriterWithoutATicketWaitsBehindAFullQueue(t *testing.T) {
 	for clientID, ticketCount := range map[string]int{"": maxTicketCount, "shared": maxTicketCount / 2} {
 		f := startFixture(t, newOptions(t))
-		announceTicket := func(sequence, ticketID uint64) *authenticatedRecorder {
-			connection, queue := &authenticatedRecorder{clientID: clientID}, &wire.QueueRequest{TicketID: ticketID, Lease: wire.MaxLease}
-			f.Handle(f.now, pki.RoleClient, &wire.Request{Kind: wire.KindAnnounce, Version: getTestSlot(sequence), Value: []byte{1}, Queue: queue}, connection)
+		announceTicket := func(sequence, ticketID uint64) *replyRecorder {
+			connection, queue := &replyRecorder{}, &wire.QueueRequest{TicketID: ticketID, Lease: wire.MaxLease}
+			f.Handle(f.now, access.Principal{ID: clientID, Role: pki.RoleClient}, &wire.Request{Kind: wire.KindAnnounce, Version: getTestSlot(sequence), Value: []byte{1}, Queue: queue}, connection)
 			return connection
 		}
 		for ticketID := range uint64(ticketCount) {

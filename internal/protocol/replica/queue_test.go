@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func (f *fixture) sendQueueRequest(request wire.Request) *wire.Reply {
 	var recorder replyRecorder
-	f.Handle(f.now, pki.RoleClient, &request, &recorder)
+	f.Handle(f.now, access.Principal{Role: pki.RoleClient}, &request, &recorder)
 	if frame := wire.AppendReply(nil, recorder.reply); len(frame) > request.GetReplyLimit() {
 		f.t.Fatalf("the reply to %v has %d bytes, expected at most %d", request.Kind, len(frame), request.GetReplyLimit())
 	}

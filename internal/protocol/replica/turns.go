@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/replica/queue"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -80,11 +81,13 @@ func (r *Replica) inspectQueuedRecord(role pki.Role, request *wire.Request) (sta
 	return state, wire.StatusOK
 }
 
-func (r *Replica) handleTicket(now time.Duration, role pki.Role, request *wire.Request, responder Responder, reply *wire.Reply) wire.Status {
+func (r *Replica) handleTicket(
+	now time.Duration, principal access.Principal, request *wire.Request, responder Responder, reply *wire.Reply,
+) wire.Status {
 	if request.Ticket == nil || request.TicketID == 0 {
 		return wire.StatusInvalid
 	}
-	state, status := r.inspectQueuedRecord(role, request)
+	state, status := r.inspectQueuedRecord(principal.Role, request)
 	if status != wire.StatusOK {
 		return status
 	}
@@ -92,7 +95,7 @@ func (r *Replica) handleTicket(now time.Duration, role pki.Role, request *wire.R
 	sendFollowUp := func(update *wire.TicketReply) {
 		responder.Respond(&wire.Reply{Kind: wire.KindFollowUp, ID: requestID, Ticket: update})
 	}
-	caller := queue.Caller{ClientID: getClientID(responder), SendFollowUp: sendFollowUp}
+	caller := queue.Caller{ClientID: principal.ID, SendFollowUp: sendFollowUp}
 	reply.Ticket = r.turns.HandleTicket(now, request, state, caller)
 	if reply.Ticket == nil {
 		return wire.StatusOverloaded
@@ -113,12 +116,4 @@ func (r *Replica) finishTickets(now time.Duration, record wire.RecordID) {
 	if isActive {
 		r.turns.HandleCommit(now, record, committed)
 	}
-}
-
-// getClientID returns "" unless the transport of responder authenticates its clients.
-func getClientID(responder Responder) string {
-	if client, isAuthenticated := responder.(interface{ Identity() pki.Identity }); isAuthenticated {
-		return client.Identity().ID
-	}
-	return ""
 }

@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/control"
@@ -19,28 +20,11 @@ import (
 // maxUnsentReplyBytes is the queue size above which a Listener stops reading from a connection.
 const maxUnsentReplyBytes = 256 << 10
 
-// Responder sends replies on one connection, or to one message of datagrams. Its methods are
-// safe for concurrent use, never block, and do nothing once the connection is closed.
-type Responder interface {
-	// Respond queues reply without retaining it. It is written after the current read batch,
-	// or else by the next Flush or Listener.FlushReplies.
-	Respond(reply *wire.Reply)
-	// WriteRaw queues bytes that need not be a frame.
-	WriteRaw(data []byte)
-	Flush()
-	Identity() pki.Identity
-	Close()
-	IsClosed() bool
-}
-
-// Handler handles a request on the goroutine that reads its socket, or else on one of its own. It must not retain request.
-type Handler func(client Responder, request *wire.Request)
-
-// acceptedConnection implements Responder.
+// acceptedConnection implements sender.
 type acceptedConnection struct {
 	tlsconn.Conn
 	listener *Listener
-	number   uint32 // identifies the client for admission; workstations may share a certificate
+	number   uint32 // see call.clientNumber
 
 	lastReadAt   atomic.Int64
 	isInBatch    atomic.Bool // the reader will flush
@@ -97,7 +81,7 @@ func (a *acceptedConnection) BeginBatch() {
 func (a *acceptedConnection) HandleFrame(body []byte, messages *tlsconn.Messages) error {
 	if a.hasLongQueue.Load() {
 		a.hasLongQueue.Store(false)
-		a.listener.finishRequests(&a.requestCount)
+		a.listener.finishBatch(&a.requestCount)
 		a.WaitForQueue(maxUnsentReplyBytes)
 		a.batchTime = clock.Now()
 	}
@@ -108,7 +92,7 @@ func (a *acceptedConnection) HandleFrame(body []byte, messages *tlsconn.Messages
 		return err
 	}
 	a.requestCount++
-	a.admitRequest(&messages.Request, len(body))
+	a.submitRequest(&messages.Request, len(body))
 	return nil
 }
 
@@ -138,7 +122,7 @@ func (a *acceptedConnection) EndBatch(_, _ int) {
 		a.WriteRaw(control.AppendNumberFrame(nil, control.KindClock, uint64(clock.Now())))
 	}
 	a.isInBatch.Store(false)
-	a.listener.finishRequests(&a.requestCount)
+	a.listener.finishBatch(&a.requestCount)
 	a.Flush()
 	a.listener.FlushReplies() // a request may have completed those of other connections
 }
@@ -150,36 +134,32 @@ func (a *acceptedConnection) getIdleTime(now time.Duration) time.Duration {
 // clockInterval separates the clock frames of a connection on which no request expires.
 const clockInterval = 10 * time.Second
 
-// admitRequest drops, refuses, delays or executes a request whose frame has requestBytes.
-func (a *acceptedConnection) admitRequest(request *wire.Request, requestBytes int) {
-	l, now := a.listener, a.batchTime
+// submitRequest passes a request whose frame has requestBytes to the pipeline.
+func (a *acceptedConnection) submitRequest(request *wire.Request, requestBytes int) {
+	now := a.batchTime
 	if request.Deadline != 0 && now < a.extendedUntil {
 		request.Deadline += a.deadlineExtension
-	}
-	if request.Deadline != 0 && now > request.Deadline {
-		l.Counters.ExpiredRequestCount.Add(1)
-		// The clock frame corrects a wrong estimate, and shows the client that the connection works.
-		a.nextClockAt = 0
-		return
 	}
 	if now < a.reportsIgnoredUntil {
 		request.QueueingDelay = 0
 	}
-	switch delay, isAdmitted := l.admitRequest(now, a, a.number, request); {
-	case !isAdmitted:
-		return
-	case delay > 0:
+	result := a.listener.handleRequest(call{
+		sender: a, principal: access.NewPrincipal(a.Session.Identity), clientNumber: a.number,
+		receivedAt: now, requestBytes: requestBytes,
+	}, request)
+	switch {
+	case result.hasExpired:
+		// The clock frame corrects a wrong estimate, and shows the client that the connection works.
+		a.nextClockAt = 0
+	case result.delay > 0:
 		// The client will take the delay for queueing, and its report would cause further delays.
-		a.reportsIgnoredUntil = max(a.reportsIgnoredUntil, now+delay+2*rpc.MaxReportAge)
-	default:
-		l.options.Handler(a, request)
+		a.reportsIgnoredUntil = max(a.reportsIgnoredUntil, now+result.delay+2*rpc.MaxReportAge)
 	}
-	l.Admission.RecordUsage(now, a.number, request, requestBytes+a.setReplyDeadline(request))
 }
 
-// setReplyDeadline lets the reply to request expire in the queue, and returns its size.
+// finishRequest lets the reply to request expire in the queue, and returns its size.
 // It returns 0 if the last frame in the queue is not that reply.
-func (a *acceptedConnection) setReplyDeadline(request *wire.Request) (replyBytes int) {
+func (a *acceptedConnection) finishRequest(request *wire.Request) (replyBytes int) {
 	replyBytes = a.SetLastDeadline(request.ID, request.Deadline)
 	if replyBytes > rpc.MaxSmallBytes {
 		// The client's timeouts stand still while a large reply arrives, but the deadlines that it has sent do not.

@@ -1,11 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
@@ -16,13 +17,6 @@ const (
 	expiryNoticeInterval = time.Second
 	// minReportedDelay is the delay by admission control above which a client would suspect a loss.
 	minReportedDelay = 10 * time.Millisecond
-
-	// While reading a value takes over slowReadTime on average, up to maxConcurrentReadCount
-	// reads get their own goroutines, so that a disk does not delay the socket's other requests.
-	slowReadTime           = 200 * time.Microsecond
-	maxConcurrentReadCount = 64
-	// maxConcurrentInstallCount bounds the Exchanges that verify and save a map or a revocation list.
-	maxConcurrentInstallCount = 8
 )
 
 type parsedRequest struct {
@@ -52,12 +46,17 @@ func (s *DatagramServer) handleMessage(r *datagramResponder, payload []byte, age
 		return err
 	}
 	s.requestCount += uint64(len(s.requests))
+	c := call{
+		sender: r, principal: access.NewPrincipal(r.session.Client), clientNumber: uint32(r.session.number),
+		receivedAt: r.receivedAt,
+	}
+	c.principal.UsesDatagrams = true
 	hasExpired := false
 	for index := range s.requests {
 		request := &s.requests[index].Request
 		// In a datagram, the deadline counts from the message's time.
-		request.Deadline = r.receivedAt + min(request.Deadline, datagram.MaxMessageAge) - age
-		if isRepeated { // The first execution has subscribed to the follow-ups, and counted the accusations.
+		request.Deadline = cmp.Or(r.receivedAt+min(request.Deadline, datagram.MaxMessageAge)-age, -1) // 0 would mean none.
+		if isRepeated {                                                                               // The first execution has subscribed to the follow-ups, and counted the accusations.
 			if request.Kind != wire.KindTicket { // A ticket has one subscription, which the repetition replaces.
 				request.Window = 0
 			}
@@ -65,14 +64,11 @@ func (s *DatagramServer) handleMessage(r *datagramResponder, payload []byte, age
 				request.Control.Accusations = nil
 			}
 		}
-		switch {
-		case !request.Kind.IsRecordRequest() && request.Kind != wire.KindExchange:
-			r.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusForbidden})
-		case request.Deadline < r.receivedAt:
-			s.Counters.ExpiredRequestCount.Add(1)
-			hasExpired = true
-		default:
-			s.dispatchRequest(r, request, s.requests[index].byteCount)
+		c.requestBytes = s.requests[index].byteCount
+		result := s.handleRequest(c, request)
+		hasExpired = hasExpired || result.hasExpired
+		if result.delay > minReportedDelay {
+			r.WriteRaw(control.AppendNumberFrame(nil, control.KindDelay, uint64(result.delay)))
 		}
 	}
 	if hasExpired && r.receivedAt >= r.session.nextExpiryNoticeAt {
@@ -81,46 +77,4 @@ func (s *DatagramServer) handleMessage(r *datagramResponder, payload []byte, age
 		r.WriteRaw(control.AppendFrame(nil, control.KindRetry, nil))
 	}
 	return nil
-}
-
-func (s *DatagramServer) dispatchRequest(r *datagramResponder, request *wire.Request, requestBytes int) {
-	isInstall := request.Control != nil && len(request.Control.SignedMap)+len(request.Control.SignedRevocations) > 0
-	isSlowRead := request.ValueChoice != wire.ValueNone && s.readTime.Load() > int64(slowReadTime)
-	switch delay, isAdmitted := s.admitRequest(r.receivedAt, r, uint32(r.session.number), request); {
-	case !isAdmitted:
-	case delay > 0:
-		s.Admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes)
-		if delay > minReportedDelay {
-			r.WriteRaw(control.AppendNumberFrame(nil, control.KindDelay, uint64(delay)))
-		}
-	case isInstall && s.installCount.Load() >= maxConcurrentInstallCount:
-		r.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusOverloaded})
-	case isInstall:
-		s.startRequest(&s.installCount, r, request.Clone(), requestBytes)
-	case isSlowRead && s.readCount.Load() < maxConcurrentReadCount:
-		s.startRequest(&s.readCount, r, request.Clone(), requestBytes)
-	default:
-		s.executeRequest(r, request, requestBytes)
-	}
-}
-
-// startRequest executes request on a goroutine, which counts toward count.
-func (s *DatagramServer) startRequest(count *atomic.Int32, r *datagramResponder, request *wire.Request, requestBytes int) {
-	count.Add(1)
-	s.environment.StartGoroutine(func() {
-		s.executeRequest(r, request, requestBytes)
-		count.Add(-1)
-		s.flushReplies()
-	})
-}
-
-func (s *DatagramServer) executeRequest(r *datagramResponder, request *wire.Request, requestBytes int) {
-	previousBytes, startedAt := r.replyBytes.Load(), s.clock.Now()
-	s.options.Handler(r, request)
-	if request.ValueChoice != wire.ValueNone {
-		average := s.readTime.Load()
-		s.readTime.Store(average + (int64(s.clock.Now()-startedAt)-average)/8)
-	}
-	replyBytes := int(r.replyBytes.Load() - previousBytes)
-	s.Admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes+replyBytes)
 }

@@ -14,7 +14,7 @@ import (
 
 var replyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// datagramResponder implements Responder for one transmission of one message.
+// datagramResponder implements sender for one transmission of one message.
 type datagramResponder struct {
 	server       *DatagramServer
 	session      *cachedSession
@@ -23,6 +23,8 @@ type datagramResponder struct {
 	transmission uint8
 	receivedAt   time.Duration
 	replyLimit   int // for the replies and follow-ups; control frames may exceed it
+	// chargedBytes is the part of replyBytes that finishRequest has reported.
+	chargedBytes atomic.Int32
 
 	// Written under server.mutex.
 	replyBytes atomic.Int32 // queued or sent
@@ -54,6 +56,11 @@ func (r *datagramResponder) Respond(reply *wire.Reply) {
 
 func (r *datagramResponder) WriteRaw(data []byte) {
 	r.enqueue(func(queue []byte) []byte { return append(queue, data...) })
+}
+
+func (r *datagramResponder) finishRequest(*wire.Request) (replyBytes int) {
+	totalBytes := r.replyBytes.Load()
+	return max(int(totalBytes-r.chargedBytes.Swap(totalBytes)), 0)
 }
 
 func (r *datagramResponder) Flush() { r.server.FlushReplies() }

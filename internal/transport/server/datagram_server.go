@@ -54,7 +54,7 @@ type Environment struct {
 // DatagramServer serves the requests in datagrams. Its memory does not depend on the number of clients.
 // Calls of HandleDatagram and EndBatch must not overlap. The other methods are safe for concurrent use.
 type DatagramServer struct {
-	*dispatcher
+	*pipeline
 	environment Environment
 
 	// Owned by the receiving goroutine.
@@ -67,8 +67,7 @@ type DatagramServer struct {
 	requests     []parsedRequest // of the current message
 	requestCount uint64          // in the current batch
 
-	storeTime, readTime     atomic.Int64 // see recordStoreTime and slowReadTime
-	readCount, installCount atomic.Int32 // the goroutines of each purpose
+	storeTime atomic.Int64 // see recordStoreTime
 
 	hasUnflushed atomic.Bool
 	mutex        sync.Mutex // guards unflushed and the replies of every datagramResponder
@@ -77,14 +76,15 @@ type DatagramServer struct {
 
 // NewDatagramServer returns a server without a socket or a goroutine. options needs only Handler and Keyring.
 func NewDatagramServer(options ListenerOptions, clock clock.Clock, environment Environment) *DatagramServer {
-	s := newDatagramServer(newDispatcher(options, clock, environment.Random), environment)
+	s := newDatagramServer(newPipeline(options, clock, environment.Random), environment)
 	s.flushReplies = s.FlushReplies
+	s.startGoroutine = environment.StartGoroutine
 	return s
 }
 
-func newDatagramServer(d *dispatcher, environment Environment) *DatagramServer {
+func newDatagramServer(p *pipeline, environment Environment) *DatagramServer {
 	return &DatagramServer{
-		dispatcher: d, environment: environment, seed: environment.Random(),
+		pipeline: p, environment: environment, seed: environment.Random(),
 		sessions:    make([]*cachedSession, environment.SessionCacheSize),
 		executed:    make([]executedMessage, environment.ReplayCacheSize),
 		reassembler: datagram.Reassembler{GenerationBytes: reassemblyGenerationBytes},
@@ -103,7 +103,7 @@ func (s *DatagramServer) FillGrant(grant *control.Grant, session datagram.Sessio
 
 // EndBatch follows the HandleDatagram calls of one read, and sends their replies.
 func (s *DatagramServer) EndBatch() {
-	s.finishRequests(&s.requestCount)
+	s.finishBatch(&s.requestCount)
 	s.flushReplies()
 }
 

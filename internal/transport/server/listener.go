@@ -1,5 +1,5 @@
 // Package server is the server's end of the transport. It accepts requests on TLS connections and in authenticated
-// datagrams (docs/datagrams.md), passes them through admission control, and never blocks a Handler on the network.
+// datagrams (docs/datagrams.md), passes them through one pipeline, and never blocks a Handler on the network.
 package server
 
 import (
@@ -60,7 +60,7 @@ type ListenerOptions struct {
 
 // Listener is the server end of the transport.
 type Listener struct {
-	*dispatcher
+	*pipeline
 	netListener   net.Listener
 	socket        *udp.Socket     // nil without a PacketConn
 	datagrams     *DatagramServer // likewise
@@ -107,16 +107,17 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 		options.MaxConnectionCount = limit - min(limit-limit/4, 2*maxHandshakeCount)
 	}
 	l := &Listener{
-		dispatcher:  newDispatcher(options, clock.System{}, rand.Uint64),
+		pipeline:    newPipeline(options, clock.System{}, rand.Uint64),
 		netListener: netListener,
 		handshakes:  newHandshakeLimiter(),
 		connections: make(map[*acceptedConnection]struct{}),
 	}
 	l.flushReplies = l.FlushReplies
+	l.startGoroutine = l.goroutines.Go
 	if options.PacketConn != nil {
 		l.socket = udp.NewSocket(options.PacketConn, socketBufferBytes)
-		l.datagrams = newDatagramServer(l.dispatcher, Environment{
-			GetWallTime: time.Now, Random: rand.Uint64, Sender: l.socket, StartGoroutine: l.goroutines.Go,
+		l.datagrams = newDatagramServer(l.pipeline, Environment{
+			GetWallTime: time.Now, Random: rand.Uint64, Sender: l.socket,
 			SessionCacheSize: 1 << 10, ReplayCacheSize: 1 << 15,
 		})
 	}
