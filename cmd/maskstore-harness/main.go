@@ -22,6 +22,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range []func() *cobra.Command{
 		// One constructor per line.
 		newRunCommand,
+		newShardCommand,
 		newCompareLiesCommand,
 		newPreloadCommand,
 		newEnrollCommand,

@@ -24,10 +24,8 @@ func newRunCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	flags.bindScenario(command, func(loaded *scenario.Scenario) error {
-		if flags.options.ClientConfigPath == "" {
-			if err := findBinaries(&flags.options); err != nil {
-				return err
-			}
+		if err := findBinaries(&flags.options); err != nil {
+			return err
 		}
 		r, err := runner.Run(command.Context(), loaded, flags.options)
 		return output.writeReport(command, r, err)
@@ -47,7 +45,7 @@ func (f *scenarioFlags) bindLocalCluster(command *cobra.Command) {
 }
 
 func findBinaries(options *runner.Options) (err error) {
-	if options.HarnessPath, err = os.Executable(); err != nil {
+	if options.HarnessPath, err = os.Executable(); err != nil || options.ClientConfigPath != "" {
 		return err
 	}
 	if options.BinaryPath == "" {

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"strconv"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -41,6 +44,37 @@ func (c etcdClient) Get(ctx context.Context, key string) ([]byte, load.Trace, er
 		return nil, load.Trace{}, load.ErrNotFound
 	}
 	return response.Kvs[0].Value, load.Trace{}, nil
+}
+
+// GetState implements load.VersionedClient. The version is the revision of the key's latest write.
+func (c etcdClient) GetState(ctx context.Context, key string) (load.State, load.Trace, error) {
+	response, err := c.client.Get(ctx, key)
+	if err != nil {
+		return load.State{}, load.Trace{}, err
+	}
+	return convertState(response.Kvs), load.Trace{}, nil
+}
+
+func convertState(found []*mvccpb.KeyValue) load.State {
+	if len(found) == 0 {
+		return load.State{}
+	}
+	return load.State{Value: found[0].Value, Exists: true, Version: strconv.FormatInt(found[0].ModRevision, 10)}
+}
+
+// Write implements load.VersionedClient for conditional writes of a value, as one transaction.
+// After a conflict the transaction returns the current value, which the checker needs.
+func (c etcdClient) Write(ctx context.Context, key string, expected *load.State, value []byte) (load.WriteReport, error) {
+	revision, err := strconv.ParseInt(cmp.Or(expected.Version, "0"), 10, 64)
+	if err != nil {
+		return load.WriteReport{}, err
+	}
+	response, err := c.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).
+		Then(clientv3.OpPut(key, string(value))).Else(clientv3.OpGet(key)).Commit()
+	if err != nil || response.Succeeded {
+		return load.WriteReport{Found: *expected}, err
+	}
+	return load.WriteReport{Found: convertState(response.Responses[0].GetResponseRange().Kvs)}, load.ErrConflict
 }
 
 func (c etcdClient) Put(ctx context.Context, key string, value []byte) (load.Trace, error) {

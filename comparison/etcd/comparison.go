@@ -86,12 +86,23 @@ func (c *comparison) checkArguments() error {
 	}
 	for _, caseName := range c.caseNames {
 		loaded, loadErr := scenario.Load(c.getScenarioPath(caseName), c.overrides)
-		if loadErr == nil && (len(loaded.Faults) > 0 || loaded.RandomFaults.Concurrency > 0 || loaded.Network != scenario.Network{}) {
-			loadErr = fmt.Errorf("case %s has faults or network delays, which cannot be applied to etcd", caseName)
+		if loadErr == nil {
+			loadErr = checkCase(loaded)
 		}
 		err = errors.Join(err, loadErr)
 	}
 	return err
+}
+
+// checkCase rejects a scenario that would not give both systems the same load.
+func checkCase(s *scenario.Scenario) error {
+	switch {
+	case len(s.Faults) > 0 || s.RandomFaults.Concurrency > 0 || s.Network != scenario.Network{}:
+		return fmt.Errorf("case %s has faults or network delays, which cannot be applied to etcd", s.Name)
+	case slices.ContainsFunc(s.Workloads, func(w load.Workload) bool { return w.DeleteShare > 0 }):
+		return fmt.Errorf("case %s has deletes, whose versions etcd does not report to a later read", s.Name)
+	}
+	return load.CheckRange("load_processes of case "+s.Name, s.LoadProcessCount, 1, 1)
 }
 
 func (c *comparison) getScenarioPath(caseName string) string {

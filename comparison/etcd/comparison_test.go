@@ -47,7 +47,7 @@ func TestBothSystemsRun(t *testing.T) {
 	command := newRootCommand()
 	command.SetOut(&output)
 	command.SetArgs([]string{
-		"--rounds=1", "--cases=peak", "--dir", t.TempDir(), "--set=keys=100", "--set=warmup=0s", "--set=duration=2s",
+		"--rounds=1", "--cases=conditional", "--dir", t.TempDir(), "--set=keys=100", "--set=warmup=0s", "--set=duration=2s",
 		"--set=workloads.0.clients=5", "--set=workloads.0.outstanding=5", "--set=preload_outstanding=16",
 	})
 	if err := command.ExecuteContext(t.Context()); err != nil {

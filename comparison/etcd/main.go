@@ -54,7 +54,8 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	root.PersistentFlags().IntVar(&c.roundCount, "rounds", 3, "runs of each system in each case")
-	root.Flags().StringSliceVar(&c.caseNames, "cases", []string{peakCase, openLoopCase, hotRecordCase}, "`NAMES` of files in scenarios/, without .toml")
+	root.Flags().StringSliceVar(&c.caseNames, "cases", []string{peakCase, openLoopCase, hotRecordCase, conditionalCase},
+		"`NAMES` of files in scenarios/, without .toml")
 	root.Flags().StringSliceVar(&c.systems, "systems", []string{maskstoreSystem, etcdSystem}, "`NAMES` of the systems to run")
 	root.PersistentFlags().StringVar(&c.repository, "repository", "../..", "`DIRECTORY` of the maskstore repository")
 	root.Flags().StringVar(&c.reportDirectory, "reports", "", "also write each run's JSON report to `DIRECTORY`")

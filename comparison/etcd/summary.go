@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	peakCase      = "peak"
-	openLoopCase  = "open-loop"
-	hotRecordCase = "hot-record"
+	peakCase        = "peak"
+	openLoopCase    = "open-loop"
+	hotRecordCase   = "hot-record"
+	conditionalCase = "conditional"
 )
 
 // metric is one row of the summary.
@@ -35,7 +36,7 @@ var (
 
 func listMetrics(caseName string) []metric {
 	switch caseName {
-	case peakCase:
+	case peakCase, conditionalCase:
 		return []metric{operationRate, cpuTime}
 	case openLoopCase:
 		return []metric{readP99, writeP99}

@@ -41,6 +41,16 @@ type Recording struct {
 	ErrorSamples []string
 }
 
+// Add merges the recording of another process into r.
+func (r *Recording) Add(other Recording) {
+	r.Operations = append(r.Operations, other.Operations...)
+	r.Usage = append(r.Usage, other.Usage...)
+	r.Requests.Add(other.Requests)
+	if len(r.ErrorSamples) < maxErrorSamples {
+		r.ErrorSamples = append(r.ErrorSamples, other.ErrorSamples...)
+	}
+}
+
 // Generator applies a Plan. Call Preload, Run, ReadBack and GetRecording in that order.
 type Generator struct {
 	// IsRevoked, if set before Run, selects the operations whose errors are expected and not sampled.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"pickett.example/maskstore/internal/harness/usage"
 )
 
 // maxFaultsShown keeps the text short; the JSON report has every fault.
@@ -40,12 +42,24 @@ func (r *Report) FormatHeadline() string {
 	if len(r.Problems) > 0 {
 		status = "fail"
 	}
-	return fmt.Sprintf("RESULT scenario=%s ops_per_s=%.0f cpu_us_per_op=%.1f read_p50_ms=%.3f read_p99_ms=%.3f"+
+	return fmt.Sprintf("RESULT scenario=%s ops_per_s=%.0f cpu_us_per_op=%.1f server_cpu_us_per_op=%.1f"+
+		" read_p50_ms=%.3f read_p99_ms=%.3f"+
 		" read_p999_ms=%.3f write_p99_ms=%.3f worst_second_read_p99_ms=%.1f"+
 		" normal_after_s=%g dials=%d failed=%d linearizable=%t status=%s",
-		r.Name, r.OperationsPerSecond, r.CPUMicrosecondsPerOperation, r.Overall.Reads.P50, r.Overall.Reads.P99, r.Overall.Reads.P999,
+		r.Name, r.OperationsPerSecond, r.CPUMicrosecondsPerOperation, r.getGroupCPU(usage.ServerGroup),
+		r.Overall.Reads.P50, r.Overall.Reads.P99, r.Overall.Reads.P999,
 		r.Overall.Writes.P99, r.WorstSecondReadP99, r.GetSecondsUntilNormal(), r.Requests.Dials,
 		r.TotalFailureCount, r.Check.IsLinearizable(), status)
+}
+
+// getGroupCPU returns the CPU time of the named group of processes, in microseconds per operation.
+func (r *Report) getGroupCPU(name string) float64 {
+	for _, group := range r.Usage {
+		if group.Name == name {
+			return group.CPUSeconds * 1e6 / max(r.OperationsPerSecond*r.Seconds, 1)
+		}
+	}
+	return 0
 }
 
 func (r *Report) writeLatencyTable(text *strings.Builder) {
@@ -127,7 +141,7 @@ func (r *Report) writeCounts(text *strings.Builder) {
 	}
 	for _, group := range r.Usage {
 		fmt.Fprintf(text, "%s: %.2f cores, %.1f µs CPU per operation, largest process %d MiB and %d descriptors at peak\n", group.Name,
-			group.CPUSeconds/r.Seconds, group.CPUSeconds*1e6/max(r.OperationsPerSecond*r.Seconds, 1), group.PeakMemoryBytes>>20, group.PeakDescriptorCount)
+			group.CPUSeconds/r.Seconds, r.getGroupCPU(group.Name), group.PeakMemoryBytes>>20, group.PeakDescriptorCount)
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
 		fmt.Fprintf(text, "failures: %d %s\n", r.Failures[kind], kind)

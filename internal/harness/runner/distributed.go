@@ -22,7 +22,6 @@ import (
 	"pickett.example/maskstore/internal/harness/report"
 	"pickett.example/maskstore/internal/harness/scenario"
 	"pickett.example/maskstore/internal/harness/timer"
-	"pickett.example/maskstore/internal/harness/usage"
 )
 
 // finalClockReadingLead is how long before the start a process fixes it on its own clock.
@@ -97,24 +96,20 @@ func (e *experiment) recordShard(
 	if part.RoundTrips, err = e.measureRoundTrips(ctx); err != nil {
 		return err
 	}
-	clients, err := e.openClients(ctx, part.Shard)
-	if err != nil {
-		return err
-	}
-	defer clients.close()
 	setupContext, cancel := context.WithDeadline(ctx, clock.ToLocalTime(rendezvous.Start).Add(-finalClockReadingLead))
 	defer cancel()
-	generator, err := e.prepareLoad(setupContext, part.Shard, clients)
+	source, err := e.prepareShard(ctx, setupContext, part.Shard)
 	if err != nil {
 		return fmt.Errorf("before the start time: %w", err)
 	}
+	defer source.close()
 	start, err := rendezvous.waitForStart(ctx, clock)
 	if err != nil {
 		return err
 	}
-	injector, profiling := e.newInjector(start, target{}, false), e.startProfiles(ctx, start, nil, profileDirectory)
-	err = e.applyLoad(ctx, generator, clients, injector, nil, part.Shard.Index == 0)
-	part.Recording, part.SharesCertificate = generator.GetRecording(), e.clientDirectory == ""
+	injector, profiling := e.newInjector(start, target{}, false), e.startProfiles(ctx, start, true, nil, profileDirectory)
+	err = source.applyLoad(ctx, injector, nil)
+	part.Recording, part.SharesCertificate = source.getRecording(), e.clientDirectory == ""
 	clock.ConvertHistory(part.Operations, start, rendezvous.Start)
 	return errors.Join(err, profiling.Wait())
 }
@@ -148,8 +143,7 @@ func (e *experiment) injectFaults(ctx context.Context, rendezvous Rendezvous, cl
 	injector := e.newInjector(start, target{processes: processes, listProcesses: listProcesses}, false)
 	var faults errgroup.Group
 	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
-	measured := usage.Measure(ctx, start.Add(e.Warmup.Duration), start.Add(e.GetEnd()), listProcesses)
-	part.Usage = slices.DeleteFunc(measured, func(group usage.Group) bool { return group.Name == usage.LoadGroup })
+	part.Usage = e.measureDaemons(ctx, start, listProcesses)
 	// Faults without a duration last for one more timeout, until the load's last operation has ended.
 	return errors.Join(faults.Wait(), timer.SleepUntil(ctx, start.Add(e.GetEnd()+e.Timeout.Duration)), injector.EndPermanentFaults())
 }
@@ -226,11 +220,7 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 		problems []string
 	)
 	for _, part := range parts {
-		merged.Operations, merged.Usage = append(merged.Operations, part.Operations...), append(merged.Usage, part.Usage...)
-		merged.Requests.Add(part.Requests)
-		if len(merged.ErrorSamples) < maxMessageCount {
-			merged.ErrorSamples = append(merged.ErrorSamples, part.ErrorSamples...)
-		}
+		merged.Add(part.Recording)
 		if part.Problem != "" {
 			problems = append(problems, part.Problem)
 		}

@@ -23,20 +23,22 @@ import (
 // experiment is a scenario bound to a cluster. Every process of a run derives the same one.
 type experiment struct {
 	*scenario.Scenario
-	logger          *slog.Logger
-	clientConfig    maskstore.Config
-	clientDirectory string
-	daemonDirectory string
-	binaryDirectory string // of the maskstore that commands run; if it is empty, PATH selects one
-	adminConfigPath string
-	getAuthority    func() (*pki.Authority, error)
-	agents          []cluster.Server
-	credentials     *pki.Credentials
-	store           *cluster.Store
-	keyring         *envelope.Keyring
-	clusterMap      *cluster.Map // as of the start; server indexes refer to it
-	schedule        []fault.Event
-	network         *network.Network // nil if the links are real, and something else applies their faults
+	logger           *slog.Logger
+	clientConfig     maskstore.Config
+	clientConfigPath string
+	clientDirectory  string
+	harnessPath      string
+	daemonDirectory  string
+	binaryDirectory  string // of the maskstore that commands run; if it is empty, PATH selects one
+	adminConfigPath  string
+	getAuthority     func() (*pki.Authority, error)
+	agents           []cluster.Server
+	credentials      *pki.Credentials
+	store            *cluster.Store
+	keyring          *envelope.Keyring
+	clusterMap       *cluster.Map // as of the start; server indexes refer to it
+	schedule         []fault.Event
+	network          *network.Network // nil if the links are real, and something else applies their faults
 }
 
 func newExperiment(s *scenario.Scenario, clientConfigPath string, options Options) (*experiment, error) {
@@ -46,6 +48,8 @@ func newExperiment(s *scenario.Scenario, clientConfigPath string, options Option
 	}
 	e := &experiment{Scenario: s, logger: options.Logger, agents: file.RepairAgents, clientDirectory: options.ClientDirectory}
 	e.daemonDirectory = options.DaemonDirectory
+	e.clientConfigPath = clientConfigPath
+	e.harnessPath = options.HarnessPath
 	if e.adminConfigPath, err = filepath.Abs(filepath.Join(filepath.Dir(clientConfigPath), "admin.toml")); err != nil {
 		return nil, err
 	}

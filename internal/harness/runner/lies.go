@@ -93,15 +93,12 @@ func (e *experiment) measureSizes(ctx context.Context, cluster target, event fau
 	for index, size := range sizes {
 		sized := *e
 		sized.Scenario, sized.logger = resizeValues(e.Scenario, size), slog.New(slog.DiscardHandler)
-		clients, err := sized.openClients(ctx, load.Shard{})
+		source, err := sized.prepareShard(ctx, ctx, load.Shard{})
 		if err != nil {
 			return nil, err
 		}
-		defer clients.close()
-		generator, err := sized.prepareLoad(ctx, load.Shard{}, clients)
-		if err != nil {
-			return nil, err
-		}
+		defer source.close()
+		generator := source.generator
 		loads = append(loads, func() error {
 			generator.Run(ctx, start, nil)
 			err := generator.ReadBack(ctx)

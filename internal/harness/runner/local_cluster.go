@@ -13,11 +13,12 @@ import (
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/scenario"
+	"pickett.example/maskstore/internal/harness/usage"
 )
 
 // The names of the process groups in the usage report.
 const (
-	serverGroup = "servers"
+	serverGroup = usage.ServerGroup
 	liarGroup   = "liars" // of a joined cluster, whose memory says nothing about the product
 	agentGroup  = "agents"
 )

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -59,12 +58,20 @@ func (e *experiment) countProcesses(machine Machine) (int, error) {
 	if err := errors.Join(machine.validate(), load.CheckRange("machine count (at most the client count)", machine.Count, 1, e.CountClients())); err != nil {
 		return 0, err
 	}
-	if e.network != nil && (e.Network.MegabitsPerSecond > 0 || e.hasFault(func(kind string) bool { return kind == fault.Bandwidth })) {
-		return 0, errors.New("load processes cannot share an emulated bandwidth: limit the real links, and set network.local_only")
+	if err := e.checkBandwidthIsReal(); err != nil {
+		return 0, err
 	}
 	clientsPerProcess := cmp.Or(machine.ClientsPerProcess, max(connectionsPerProcess/e.estimateSocketsPerClient(), 1))
 	capacity := machine.Count * clientsPerProcess
 	return min((e.CountClients()+capacity-1)/capacity, e.CountClients()/machine.Count), nil
+}
+
+func (e *experiment) checkBandwidthIsReal() error {
+	hasBandwidthFault := e.hasFault(func(kind string) bool { return kind == fault.Bandwidth })
+	if e.network != nil && (e.Network.MegabitsPerSecond > 0 || hasBandwidthFault) {
+		return errors.New("load processes cannot share an emulated bandwidth: limit the real links, and set network.local_only")
+	}
+	return nil
 }
 
 func (e *experiment) estimateSocketsPerClient() int {
@@ -126,13 +133,11 @@ func StartLoadProcesses(ctx context.Context, s *scenario.Scenario, options Optio
 		return err
 	}
 	e.logger.Info("starting load processes", "count", processCount, "all_clients", e.CountClients())
-	// Many runtimes that each use every core would waste them on spinning threads.
-	threadCount := min(max(2*runtime.GOMAXPROCS(0)/processCount, 2), runtime.GOMAXPROCS(0))
 	errs := make([]error, processCount)
 	var processes sync.WaitGroup
 	for index := range processCount {
 		child := exec.CommandContext(ctx, command[0], append(slices.Clone(command[1:]), strconv.Itoa(index))...)
-		child.Env, child.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount)), os.Stderr
+		child.Env, child.Stderr = newLoadEnvironment(processCount), os.Stderr
 		processes.Go(func() {
 			if err := child.Run(); err != nil {
 				errs[index] = fmt.Errorf("load process %d: %w", index, err)
@@ -150,7 +155,7 @@ func Preload(ctx context.Context, s *scenario.Scenario, options Options, machine
 	}
 	preloading := &scenario.Scenario{Plan: s.Plan}
 	preloading.Preload, preloading.Workloads = load.PreloadWrite, []load.Workload{{ClientCount: preloadClientCount * machine.Count}}
-	if err := preloading.Normalize(); err != nil {
+	if err := preloading.Plan.Normalize(); err != nil {
 		return err
 	}
 	e, err := joinCluster(preloading, options)
@@ -158,11 +163,9 @@ func Preload(ctx context.Context, s *scenario.Scenario, options Options, machine
 		return err
 	}
 	shard := load.Shard{Index: machine.Index, Count: machine.Count, RunID: uint64(time.Now().UnixNano())}
-	clients, err := e.openClients(ctx, shard)
-	if err != nil {
-		return err
+	source, err := e.prepareShard(ctx, ctx, shard)
+	if err == nil {
+		source.close()
 	}
-	defer clients.close()
-	_, err = e.prepareLoad(ctx, shard, clients)
 	return err
 }

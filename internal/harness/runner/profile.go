@@ -19,28 +19,33 @@ import (
 
 // startProfiles runs writeProfiles in the returned group, unless directory is empty.
 func (e *experiment) startProfiles(
-	ctx context.Context, start time.Time, local *localCluster, directory string,
+	ctx context.Context, start time.Time, hasClients bool, local *localCluster, directory string,
 ) *errgroup.Group {
 	var profiling errgroup.Group
 	if directory != "" {
-		profiling.Go(func() error { return e.writeProfiles(ctx, start, local, directory) })
+		profiling.Go(func() error { return e.writeProfiles(ctx, start, hasClients, local, directory) })
 	}
 	return &profiling
 }
 
-// writeProfiles profiles this process over the measured window, and in a local cluster
-// also the last server, which no shipped scenario makes faulty, and the first repair agent.
-func (e *experiment) writeProfiles(ctx context.Context, start time.Time, local *localCluster, directory string) error {
+// writeProfiles profiles the measured window: in this process if it has clients, and in a local cluster
+// the last server, which no shipped scenario makes faulty, and the first repair agent.
+func (e *experiment) writeProfiles(
+	ctx context.Context, start time.Time, hasClients bool, local *localCluster, directory string,
+) error {
 	if err := errors.Join(os.MkdirAll(directory, 0o755), timer.SleepUntil(ctx, start.Add(e.Warmup.Duration))); err != nil {
 		return err
 	}
-	profilers := map[string]func(io.Writer) error{"load.pprof": func(output io.Writer) error {
-		if err := pprof.StartCPUProfile(output); err != nil {
-			return err
+	profilers := map[string]func(io.Writer) error{}
+	if hasClients {
+		profilers["load.pprof"] = func(output io.Writer) error {
+			if err := pprof.StartCPUProfile(output); err != nil {
+				return err
+			}
+			defer pprof.StopCPUProfile()
+			return timer.SleepUntil(ctx, start.Add(e.GetEnd()))
 		}
-		defer pprof.StopCPUProfile()
-		return timer.SleepUntil(ctx, start.Add(e.GetEnd()))
-	}}
+	}
 	if local != nil {
 		for name, process := range map[string]*devcluster.Process{"server.pprof": local.Servers[len(local.Servers)-1], "agent.pprof": local.RepairAgents[0]} {
 			profilers[name] = func(output io.Writer) error { return fetchProfile(ctx, process, e.Duration.Duration, output) }

@@ -5,11 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"path/filepath"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
@@ -30,7 +26,7 @@ type Options struct {
 	// Directory holds the cluster that Run starts. If it is empty, a temporary one is used and deleted.
 	Directory        string
 	BinaryPath       string // of maskstore
-	HarnessPath      string // of maskstore-harness, for servers that lie
+	HarnessPath      string // of maskstore-harness, for load processes and servers that lie
 	ProfileDirectory string // receives CPU profiles, if set
 
 	Logger *slog.Logger
@@ -43,7 +39,7 @@ type target struct {
 	local         *localCluster // nil in a cluster that the harness did not start
 }
 
-// Run runs a scenario in this process. A run that completes but does not pass has Problems in its report.
+// Run runs a scenario on this machine. A run that completes but does not pass has Problems in its report.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (r *report.Report, err error) {
 	if s.IsUpgrade() {
 		return nil, fmt.Errorf("scenario %s has upgrade = true, which needs the distributed mode", s.Name)
@@ -130,21 +126,16 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 		}
 		measured = measuredRoundTrips{roundTrips}
 	}
-	clients, err := e.openClients(ctx, load.Shard{})
+	source, err := e.prepareLoad(ctx, profileDirectory)
 	if err != nil {
 		return nil, err
 	}
-	generator, err := e.prepareLoad(ctx, load.Shard{}, clients)
-	if err != nil {
-		clients.close()
-		return nil, err
-	}
-	start := time.Now()
+	start := source.chooseStart()
 	injector, stopWatching := e.newInjector(start, cluster, true), e.watchAgents(ctx, start)
-	profiling := e.startProfiles(ctx, start, cluster.local, profileDirectory)
-	runErr := e.applyLoad(ctx, generator, clients, injector, cluster.listProcesses, true)
+	profiling := e.startProfiles(ctx, start, e.LoadProcessCount == 1, cluster.local, profileDirectory)
+	runErr := source.applyLoad(ctx, injector, cluster.listProcesses)
 	found := stopWatching()
-	clients.close()
+	source.close()
 	if cluster.local != nil {
 		runErr = errors.Join(runErr, cluster.local.checkProcesses())
 	} else {
@@ -155,7 +146,7 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 	}
 
 	events := injector.GetEvents()
-	r := e.buildReport(ctx, generator.GetRecording(), events, measured)
+	r := e.buildReport(ctx, source.getRecording(), events, measured)
 	addIdentityNote(r, e.clientDirectory == "")
 	e.addDetection(r, found, events, cluster.local != nil)
 	if runErr != nil {
@@ -164,38 +155,9 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 	return r, nil
 }
 
-// prepareLoad connects the clients and preloads the shard's keys.
-func (e *experiment) prepareLoad(ctx context.Context, shard load.Shard, clients clientSet) (*load.Generator, error) {
-	e.logger.Info("connecting", "clients", len(clients))
-	e.connectClients(ctx, clients)
-	generator, startedAt := load.NewGenerator(&e.Plan, shard, clients), time.Now()
-	if err := generator.Preload(ctx); err != nil {
-		return nil, err
+func (e *experiment) prepareLoad(ctx context.Context, profileDirectory string) (loadSource, error) {
+	if e.LoadProcessCount > 1 {
+		return e.startLoadProcesses(ctx, profileDirectory)
 	}
-	e.logger.Info("ready for load", "preload", e.Preload, "preload_duration", time.Since(startedAt).Round(time.Millisecond))
-	return generator, nil
-}
-
-// applyLoad runs the workloads and the faults, and then reads the keys back.
-func (e *experiment) applyLoad(
-	ctx context.Context, generator *load.Generator, clients clientSet, injector *fault.Injector,
-	listProcesses usage.ListProcesses, crashesWriters bool,
-) error {
-	injector.RestartClients, generator.IsRevoked = clients.restart, e.newRevocationFilter(e.schedule)
-	if crashesWriters {
-		injector.CrashWriter = func(ctx context.Context, random *rand.Rand) error { return e.crashWriter(ctx, generator, random) }
-		injector.CrashWriters = func(ctx context.Context, event fault.Event, random *rand.Rand) error {
-			return e.crashWriters(ctx, generator, event, random)
-		}
-	}
-	var faults errgroup.Group
-	if e.FindClientStart() != nil {
-		faults.Go(func() error { return clients.start(ctx, injector.Start) })
-	}
-	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
-	faults.Go(func() error { return injector.RunRandom(ctx, e.RandomFaults, e.GetEnd(), e.Seed) })
-	generator.Run(ctx, injector.Start, listProcesses)
-	faultErr := faults.Wait()
-	e.logger.Info("reading back")
-	return errors.Join(faultErr, generator.ReadBack(ctx))
+	return e.prepareShard(ctx, ctx, load.Shard{})
 }

@@ -19,6 +19,9 @@ type Scenario struct {
 	Name string `toml:"name"`
 	Base string `toml:"base"` // the file that supplies the top-level settings that this one omits
 	load.Plan
+	// LoadProcessCount is the number of processes among which a run on one machine divides the clients.
+	LoadProcessCount int `toml:"load_processes"`
+
 	ColdStart    bool             `toml:"cold_start"` // start the load without waiting for connections
 	Cluster      Cluster          `toml:"cluster"`
 	Clients      Clients          `toml:"clients"`
@@ -84,20 +87,26 @@ func Load(path string, overrides []string) (*Scenario, error) {
 		return nil, err
 	}
 	scenario.Name = cmp.Or(scenario.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
-	if err := scenario.normalize(); err != nil {
+	if err := scenario.Normalize(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return scenario, nil
 }
 
-func (s *Scenario) normalize() error {
+// Normalize fills in the defaults and validates the scenario. Calling it again changes nothing.
+func (s *Scenario) Normalize() error {
+	s.LoadProcessCount = cmp.Or(s.LoadProcessCount, 1)
 	errs := []error{
-		s.Normalize(),
+		s.Plan.Normalize(),
+		load.CheckRange("load_processes (at most the client count)", s.LoadProcessCount, 1, max(s.CountClients(), 1)),
 		load.CheckRange("clients.tls_only", s.Clients.TLSOnlyShare, 0, 1),
 		load.CheckRange("clients.tls_only + clients.udp_blocked", s.Clients.TLSOnlyShare+s.Clients.UDPBlockedShare, s.Clients.TLSOnlyShare, 1),
 		load.CheckRange("network.min_round_trip", s.Network.MinRoundTrip.Duration, 0, s.Network.MaxRoundTrip.Duration),
 		load.CheckRange("network.megabits_per_second", s.Network.MegabitsPerSecond, 0, 1e6),
 		load.CheckRange("network.queue_bytes", s.Network.QueueBytes, 0, 1<<30),
+	}
+	if s.LoadProcessCount > 1 {
+		errs = append(errs, load.CheckRange("random_faults.concurrency (with load_processes)", s.RandomFaults.Concurrency, 0, 0))
 	}
 	if err := s.RandomFaults.Normalize(); err != nil {
 		errs = append(errs, fmt.Errorf("random_faults: %w", err))

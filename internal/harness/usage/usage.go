@@ -16,6 +16,9 @@ import (
 // LoadGroup is the name of the group that holds the calling process.
 const LoadGroup = "load"
 
+// ServerGroup is the name of the group that holds the storage servers.
+const ServerGroup = "servers"
+
 // sampleInterval bounds the CPU time that is missed when a process exits.
 const sampleInterval = time.Second
 
