@@ -264,11 +264,11 @@ func (c serverEnd) handleRequests(frames []byte) {
 		e.handleRequest(c, &request)
 		return nil
 	})
-	e.isInBatch = false
 	if err != nil {
 		e.server.sim.reportViolation(ViolationMalformed, "%s sent a malformed request: %v", c.workstation.name, err)
 	}
 	c.Flush()
+	e.endBatch()
 }
 
 func (c serverEnd) Respond(reply *wire.Reply) { c.WriteRaw(wire.AppendReply(nil, reply)) }

@@ -32,6 +32,7 @@ type endpoint struct {
 	datagrams   *transportserver.DatagramServer
 	process     *replica.Replica // the one to which datagrams belongs
 	isInBatch   bool
+	unflushed   []transportserver.Responder // those that the batch has answered
 	connections []*connection
 
 	// selectLie, if set, returns how the transport treats the next datagram, request or handshake.
@@ -96,8 +97,8 @@ func (e *endpoint) handleDatagram(data []byte, source netip.AddrPort) {
 	datagrams := e.getDatagramServer()
 	e.isInBatch = true
 	datagrams.HandleDatagram(data, udp.Path{Remote: source})
-	e.isInBatch = false
 	datagrams.EndBatch()
+	e.endBatch()
 }
 
 // Send implements udp.Sender.
@@ -145,9 +146,20 @@ func (e *endpoint) writeRaw(responder transportserver.Responder, data []byte) {
 }
 
 func (e *endpoint) flush(responder transportserver.Responder) {
-	if !e.isInBatch {
+	if e.isInBatch {
+		e.unflushed = append(e.unflushed, responder)
+	} else {
 		responder.Flush()
 	}
+}
+
+// endBatch also sends what the batch has caused on other connections, as the production listener does.
+func (e *endpoint) endBatch() {
+	e.isInBatch = false
+	for _, responder := range e.unflushed {
+		responder.Flush()
+	}
+	e.unflushed = nil
 }
 
 // closeConnections follows the end of the server's process. Without power, it tells no client.
