@@ -87,6 +87,7 @@ func (c *call) recordFailure(reported register.Contention) {
 	c.contention.attemptDuration = c.env.Now().Sub(c.contention.attemptStartedAt)
 	c.ticket.endRenewals()
 	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
+	c.rankByAttempt()
 }
 
 // waitForTurn returns nil when the call should make its next attempt.

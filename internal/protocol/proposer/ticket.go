@@ -40,6 +40,8 @@ type ticket struct {
 	// serve as the clock that all clients share.
 	order   *wire.Position
 	takenAt time.Time
+	// isDemoted replaces order by demotedOrder.
+	isDemoted bool
 	// committed is the highest result of register.PrepareResult.Committed.
 	committed wire.Position
 	// ignoresPassing is set once a version has passed the ticket's end position without deciding the request.
@@ -117,7 +119,7 @@ func (c *call) computeEndPosition() wire.Position {
 func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) *wire.Request {
 	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
 	if action == wire.TicketWait || action == wire.TicketCollect {
-		arguments.Order = *c.ticket.order
+		arguments.Order = c.ticket.getOrder()
 		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()
 		if !c.ticket.hasFailedStore {

@@ -145,7 +145,11 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 	p.acceptsInvitation = func(base wire.Version) bool {
 		return c.request.countPatchBytes() > 0 && !slices.Contains(c.announcedBaseIDs, base.ValueID())
 	}
+	var quorumDuration time.Duration // until the q-th answer, or until the last one if there are fewer
 	isDecided, err := answers.Receive(interval, func(answer *TicketAnswer) bool {
+		if p.countAnswers() < p.thresholds.WriteQuorum {
+			quorumDuration = c.env.Now().Sub(sentAt)
+		}
 		p.recordAnswer(answer)
 		if p.countAnswers() == p.thresholds.Vouch {
 			// The limit removes a pause of the process.
@@ -153,6 +157,7 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 		}
 		return p.judgeAnswers() != verdictWaiting
 	})
+	c.rankByPoll(quorumDuration, p.countAnswers() >= p.thresholds.WriteQuorum, !isDecided)
 	if isDecided {
 		return p, p.judgeAnswers(), nil
 	}

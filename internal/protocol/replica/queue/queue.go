@@ -127,6 +127,10 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 		}
 		t = q.addTicket(request, caller.ClientID)
 	}
+	if t.order != arguments.Order {
+		t.order = arguments.Order
+		slices.SortFunc(q.tickets, compareTickets)
+	}
 	t.lease = lease
 	t.setGoal(arguments)
 	if isNew {
