@@ -71,6 +71,22 @@ One client process that lost 40% of its packets raised the p99 of two healthy pr
 The first guess, the renewals, was not the main cause. The lossy client took its retransmissions for a long round trip, and so asked for leases of 3 s.
 Each of its calls still holds the turn for up to a second, and its own p99 rose from 7.5 s to the timeout.
 
+The simulator then showed that the lossy client's tickets return to the front after each failure, and take consecutive turns. These rows pool eight seeds of the workload of `TestLossyWriterDelaysOthersBriefly`.
+Without loss, the p99 was 0.27 s in three seeds.
+
+| Rule | p99 of the healthy client | Failed calls of the lossy one |
+|---|---|---|
+| None | 2.08 s | 32 of 191 |
+| A call backs off after a turn that outlasted its lease. | 1.85 s | 33 of 172 |
+| That, and it rejoins at the back. | 1.46 s | 36 of 178 |
+| That, also after a first attempt that outlasted a lease | 1.39 s | 37 of 168 |
+| The previous row with leases of 100 ms | 1.36 s | 42 of 127 |
+| A slow call's ticket waits behind all others for a random time of up to 4 s. | 0.73 s | 38 of 228 |
+| **It waits there until a poll is timely.** | 0.91 s | 25 of 225 |
+
+The last rule was chosen because one delay costs a healthy call only one poll. It was not measured on real processes.
+With the test's own four seeds, the p99 is 0.94 s with the rule and 2.83 s without it.
+
 ## Corrections of the design
 
 - **A refusal has its entry at the anchor.** The model had no failing patches, and skipped an announcement only if the horizon was above its anchor. A refused patch keeps the ETag, so after its entry's eviction a stale announcement could still have applied it. The table now keeps a refusal horizon. Testing "at or above" instead would have stopped all batching after a restore, which puts the horizon at the current position.
@@ -87,7 +103,7 @@ In three alternated runs on an idle machine with 32 cores, the write p99 of `hot
 
 Its write p99 is 112 to 114 ms, against 235 to 241 ms in 0.4.0. The queue plays no part, because these writes are uncontended.
 In three runs at a low rate, 18 to 19% of the Stores took more than one round beside a forging and a paused server. With only the paused one, 2% did.
-The probable cause, which is not verified: the liar completes the Prepare's write quorum, so the client lacks the latest inspection of the eighth correct member, and must confirm that member's acknowledgement in a new window.
+[Traces](read-latency-under-ballots.md) have since shown two causes.
 
 ## The backoff after a failed Prepare
 
