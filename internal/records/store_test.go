@@ -117,7 +117,8 @@ func testValueUnderAnUnknownKeyIsCompleted(ctx context.Context, t *testing.T, op
 func testGrownValueIsReadOnlyWithMemory(ctx context.Context, t *testing.T, openStore func() *Store) {
 	store := openStore()
 	limit := &MemoryLimit{TryGrow: func(valueBytes int) bool { return valueBytes <= wire.MaxSmallValueBytes }}
-	for paddingBytes, expected := range map[int]error{0: nil, 1 << 20: register.ErrUnavailable} {
+	for paddingMiB, expected := range []error{nil, register.ErrUnavailable} {
+		paddingBytes := paddingMiB << 20
 		must(store.Write(ctx, WriteRequest{Key: "growing", Change: Put{[]byte("{}" + strings.Repeat(" ", paddingBytes))}}))
 		if _, err := store.Write(ctx, WriteRequest{Key: "growing", Change: Patch{[]byte("[]")}, MemoryLimit: limit}); !errors.Is(err, expected) {
 			t.Errorf("Patch without memory returned %v for %d bytes of padding, expected %v", err, paddingBytes, expected)
