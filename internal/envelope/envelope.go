@@ -10,8 +10,12 @@
 //
 //	flags (1) | key length (2) | writer length (1) | provenance length (2) | key | writer | provenance | value
 //
-// Integers are big-endian. Format 1, which is only read, has no provenance or provenance length,
-// and its associated data ends with the time.
+// Integers are big-endian. That is format 2. Format 1, which is only read, has no provenance or provenance
+// length, and its associated data ends with the time. Format 3 adds an extension, which a reader may ignore:
+//
+//	... | provenance length (2) | extension length (2) | key | writer | provenance | extension | value
+//
+// If it has flagCompressed, its value is a Zstandard frame that states its size, followed by skippable frames.
 package envelope
 
 import (
@@ -26,6 +30,7 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/crypto/cryptobyte"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -43,15 +48,17 @@ const ErasedProvenance = "\xff"
 const IncompleteTag = "\xfelacking"
 
 const (
-	firstFormat   = 1
-	currentFormat = 2
-	flagDeleted   = 1
+	firstFormat    = 1
+	plainFormat    = 2
+	extendedFormat = 3
 
-	nonceOffset               = 1 + 4
-	headerBytes               = nonceOffset + chacha20poly1305.NonceSizeX
-	firstPlaintextHeaderBytes = 4
-	plaintextHeaderBytes      = firstPlaintextHeaderBytes + 2
-	minStoredBytes            = headerBytes + chacha20poly1305.Overhead
+	flagDeleted    = 1
+	flagCompressed = 2
+
+	nonceOffset          = 1 + 4
+	headerBytes          = nonceOffset + chacha20poly1305.NonceSizeX
+	plaintextHeaderBytes = 6
+	minStoredBytes       = headerBytes + chacha20poly1305.Overhead
 )
 
 var (
@@ -118,7 +125,7 @@ func (k *Keyring) sealPlaintext(id KeyID, aead cipher.AEAD, record wire.RecordID
 		flags = flagDeleted
 	}
 	stored := make([]byte, 0, p.GetSealedBytes())
-	stored = append(append(append(stored, currentFormat), id[:]...), nonce[:]...)
+	stored = append(append(append(stored, plainFormat), id[:]...), nonce[:]...)
 	stored = append(binary.BigEndian.AppendUint16(append(stored, flags), uint16(len(p.Key))), byte(len(p.Writer)))
 	stored = binary.BigEndian.AppendUint16(stored, uint16(len(p.Provenance)))
 	stored = append(append(append(append(stored, p.Key...), p.Writer...), p.Provenance...), p.Value...)
@@ -137,17 +144,21 @@ func IsFirstFormat(stored []byte) bool { return len(stored) > 0 && stored[0] == 
 // Open authenticates and decrypts stored, which it leaves unchanged. The result aliases nothing.
 // It does not check version.Digest.
 func (k *Keyring) Open(record wire.RecordID, version wire.Version, stored []byte) (Plaintext, error) {
-	return k.OpenInPlace(record, version, bytes.Clone(stored))
+	return k.OpenInPlace(record, version, bytes.Clone(stored), nil)
 }
 
-// OpenInPlace is Open without the copy: it overwrites stored, which the result's Value aliases.
-func (k *Keyring) OpenInPlace(record wire.RecordID, version wire.Version, stored []byte) (Plaintext, error) {
+// OpenInPlace is Open without the copy: it overwrites stored, which the result's Value may alias.
+// Unless requireMemory is nil, it is called with the size of a compressed value, and its error is returned unchanged.
+func (k *Keyring) OpenInPlace(
+	record wire.RecordID, version wire.Version, stored []byte, requireMemory func(valueBytes int) error,
+) (Plaintext, error) {
 	if len(stored) < minStoredBytes {
 		return Plaintext{}, fmt.Errorf("%w: envelope has %d bytes, expected at least %d", ErrInvalid, len(stored), minStoredBytes)
 	}
 	// The first format does not authenticate a sequence, and no conditional write has used it.
-	if stored[0] != currentFormat && (!IsFirstFormat(stored) || version.Sequence != 0) {
-		return Plaintext{}, fmt.Errorf("%w: envelope format is %d, expected %d", ErrInvalid, stored[0], currentFormat)
+	format := stored[0]
+	if format < firstFormat || format > extendedFormat || (format == firstFormat && version.Sequence != 0) {
+		return Plaintext{}, fmt.Errorf("%w: envelope format is %d, expected %d or %d", ErrInvalid, format, plainFormat, extendedFormat)
 	}
 	aead, err := k.findValueKey(KeyID(stored[1:nonceOffset]))
 	if err != nil {
@@ -160,7 +171,13 @@ func (k *Keyring) OpenInPlace(record wire.RecordID, version wire.Version, stored
 	if err != nil {
 		return Plaintext{}, fmt.Errorf("%w: decryption of version %s failed", ErrInvalid, version)
 	}
-	return decodePlaintext(plaintext, IsFirstFormat(stored))
+	p, isCompressed, err := decodePlaintext(plaintext, format)
+	if isCompressed {
+		if p.Value, err = decompressValue(p.Value, requireMemory); err != nil {
+			return Plaintext{}, err
+		}
+	}
+	return p, err
 }
 
 func appendAssociatedData(dst, stored []byte, record wire.RecordID, version wire.Version) []byte {
@@ -172,27 +189,32 @@ func appendAssociatedData(dst, stored []byte, record wire.RecordID, version wire
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, version.Origin), version.Sequence)
 }
 
-func decodePlaintext(plaintext []byte, isFirstFormat bool) (Plaintext, error) {
-	bodyOffset, provenanceBytes := plaintextHeaderBytes, 0
-	if isFirstFormat {
-		bodyOffset = firstPlaintextHeaderBytes
+func decodePlaintext(plaintext []byte, format byte) (p Plaintext, isCompressed bool, err error) {
+	input := cryptobyte.String(plaintext)
+	var flags, writerBytes uint8
+	var keyBytes, provenanceBytes, extensionBytes uint16
+	allowedFlags := uint8(flagDeleted)
+	isValid := input.ReadUint8(&flags) && input.ReadUint16(&keyBytes) && input.ReadUint8(&writerBytes)
+	if format >= plainFormat {
+		isValid = isValid && input.ReadUint16(&provenanceBytes)
 	}
-	if len(plaintext) < bodyOffset {
-		return Plaintext{}, fmt.Errorf("%w: plaintext has %d bytes, expected at least %d", ErrInvalid, len(plaintext), bodyOffset)
+	if format >= extendedFormat {
+		isValid = isValid && input.ReadUint16(&extensionBytes)
+		allowedFlags |= flagCompressed
 	}
-	flags, keyBytes, writerBytes := plaintext[0], int(binary.BigEndian.Uint16(plaintext[1:])), int(plaintext[3])
-	if !isFirstFormat {
-		provenanceBytes = int(binary.BigEndian.Uint16(plaintext[firstPlaintextHeaderBytes:]))
+	var names, provenance []byte
+	isWithinLimits := flags&^allowedFlags == 0 && keyBytes <= wire.MaxKeyBytes && provenanceBytes <= MaxProvenanceBytes
+	isValid = isValid && isWithinLimits && input.ReadBytes(&names, int(keyBytes)+int(writerBytes))
+	isValid = isValid && input.ReadBytes(&provenance, int(provenanceBytes)) && input.Skip(int(extensionBytes))
+	if !isValid {
+		return Plaintext{}, false, fmt.Errorf(
+			"%w: plaintext of %d bytes has flags %#x, and key, writer, provenance and extension lengths %d, %d, %d and %d",
+			ErrInvalid, len(plaintext), flags, keyBytes, writerBytes, provenanceBytes, extensionBytes)
 	}
-	body, valueOffset := plaintext[bodyOffset:], keyBytes+writerBytes+provenanceBytes
-	if flags&^flagDeleted != 0 || keyBytes > wire.MaxKeyBytes || provenanceBytes > MaxProvenanceBytes || valueOffset > len(body) {
-		return Plaintext{}, fmt.Errorf("%w: plaintext of %d bytes has flags %#x, and key, writer and provenance lengths %d, %d and %d",
-			ErrInvalid, len(plaintext), flags, keyBytes, writerBytes, provenanceBytes)
-	}
-	names := string(body[:keyBytes+writerBytes])
-	p := Plaintext{Key: names[:keyBytes], Writer: names[keyBytes:], Deleted: flags == flagDeleted, Value: body[valueOffset:]}
+	nameText := string(names)
+	p = Plaintext{Key: nameText[:keyBytes], Writer: nameText[keyBytes:], Deleted: flags&flagDeleted != 0, Value: input}
 	if provenanceBytes > 0 {
-		p.Provenance = slices.Clip(body[len(names):valueOffset])
+		p.Provenance = slices.Clip(provenance)
 	}
-	return p, nil
+	return p, flags&flagCompressed != 0, nil
 }

@@ -29,7 +29,7 @@ func (s *Store) ReadOpenProposal(ctx context.Context, key string, current wire.V
 	if err != nil {
 		return Record{}, err
 	}
-	return s.openRecord(ctx, id, key, result)
+	return s.openRecord(ctx, id, key, result, nil)
 }
 
 // FirstWrite describes a conditional write that may create a record.
@@ -57,7 +57,7 @@ func (s *Store) ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (w
 	if result, err = conditional.ReadOpenProposal(env, write.RecordID, wire.Version{}); err != nil {
 		return write, err
 	}
-	proposal, err := s.openRecord(ctx, write.RecordID, "", result)
+	proposal, err := s.openRecord(ctx, write.RecordID, "", result, nil)
 	write.Key = proposal.Key
 	return write, err
 }

@@ -65,19 +65,22 @@ func (s *Store) sealVersion(ctx context.Context, id wire.RecordID, version wire.
 	return s.keyring.SealVersion(keyID, id, version, plaintext)
 }
 
-// openVersion is Keyring.OpenInPlace, and fetches the value key if necessary. Its error wraps ErrUndecryptable unless that fetch has failed.
-func (s *Store) openVersion(ctx context.Context, id wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
-	plaintext, err := s.keyring.OpenInPlace(id, version, stored)
+// openVersion is Keyring.OpenInPlace, and fetches the value key if necessary.
+// Its error wraps ErrUndecryptable unless that fetch has failed, or limit has refused the decompressed size.
+func (s *Store) openVersion(
+	ctx context.Context, id wire.RecordID, version wire.Version, stored []byte, limit *MemoryLimit,
+) (envelope.Plaintext, error) {
+	plaintext, err := s.keyring.OpenInPlace(id, version, stored, limit.requireMemoryIfLarge)
 	if s.mayBePublished(id, err) {
 		if err := s.fetchValueKeys(ctx); err != nil {
 			return envelope.Plaintext{}, err
 		}
-		plaintext, err = s.keyring.OpenInPlace(id, version, stored)
+		plaintext, err = s.keyring.OpenInPlace(id, version, stored, limit.requireMemoryIfLarge)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, register.ErrUnavailable) {
 		return envelope.Plaintext{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
 	}
-	return plaintext, nil
+	return plaintext, err
 }
 
 // mayBePublished reports whether err, from the encryption or decryption of record id, names a key that this host's update may have.

@@ -36,6 +36,14 @@ func (l *MemoryLimit) RequireMemory(valueBytes int) error {
 	return nil
 }
 
+// requireMemoryIfLarge is RequireMemory for a value that is about to be decompressed. It allows the sizes that fetchWithinLimit does.
+func (l *MemoryLimit) requireMemoryIfLarge(valueBytes int) error {
+	if valueBytes <= wire.MaxSmallValueBytes {
+		return nil
+	}
+	return l.RequireMemory(valueBytes)
+}
+
 // getAllowedBytes adds a margin, so that a record that other writers extend meanwhile need not be read again.
 func (l *MemoryLimit) getAllowedBytes() int { return l.ValueBytes + l.ValueBytes/4 }
 

@@ -124,7 +124,7 @@ func (w *write) applyChange(current Record) (next envelope.Plaintext, refusal js
 
 // openRecord overwrites result.Value.
 func (w *write) openRecord(result register.ReadResult) (Record, error) {
-	return w.env.store.openRecord(w.env.ctx, w.id, w.Key, result)
+	return w.env.store.openRecord(w.env.ctx, w.id, w.Key, result, w.MemoryLimit)
 }
 
 func (w *write) checkGuard() error {
