@@ -96,7 +96,6 @@ The fuzzer of the real commands, without changing maps or server faults, passed 
 
 These leads remain open:
 
-- A write that replaces a list without naming its version clears the mark of an incomplete list.
 - Entries that clients have added stay in the former chart after a confirmed move, without a conflict.
 - The undo of a rename by release 0.4.0 blocks the next export.
 - A chart's owner stays blocked after an intruder from release 0.4.0 is unbound.

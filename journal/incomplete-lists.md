@@ -42,8 +42,17 @@ as was a list that release 0.4.0 had left partial. Any such conflict about a res
 `--keep-stored` does not clear the mark of a list that is too large: an operator can accept the conflict, but the list still lacks prescriptions.
 It does clear the mark for a redacted resource, because the source withholds that on purpose and no later export would end the conflict.
 
-A write that replaces a list without naming its version erases the provenance, and with it the mark, until the source's next import.
-Such a write can equally drop any imported entry. Keeping the mark would need a read before every such write.
+At first, a write that replaced a list without naming its version erased the mark with the rest of the provenance (import-lead-a). Now no client's write removes it:
+
+| Option | Result |
+|---|---|
+| Read before the write | Import can set the mark between the two. |
+| Make every such write conditional | Concurrent writes of one list would no longer replace each other in one version. |
+| Refuse the write | The refusal needs a stable base and an entry in the request table, and the operator could not shorten an oversized list. |
+| **Copy the marks from the ballot's base** | Chosen, for keys under `Patient/`. An exclusive ballot has a base anyway, so the cost is one transfer of its value. |
+
+A shared ballot has no base. It proves that the record has no request table, but a mark from before the activation of ballots has none either. So only the first write of such a key uses a shared ballot.
+With `ReadsBase` set in every unconditional write, 1,500 seeds of the simulator passed.
 
 Import does not mark the lists that an unfinished run has yet to reach, or a chart that an unbound patient only claims. The first are as current as
 before that run, and the resources that the second lacks may be another person's. It does mark a bound chart that has missed an export; see bugs/list-that-missed-an-export-reads-as-complete.md.

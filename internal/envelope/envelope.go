@@ -41,12 +41,6 @@ const MaxProvenanceBytes = 2048
 // FirstFormatProvenance is the provenance that conditional writes inherit from a value of release 0.1.0.
 const FirstFormatProvenance = "\x00"
 
-// ErasedProvenance replaces the provenance in a conditional write whose author has not seen the replaced value.
-const ErasedProvenance = "\xff"
-
-// IncompleteTag occurs in the provenance of a list that lacks resources which an import could not store.
-const IncompleteTag = "\xfelacking"
-
 const (
 	firstFormat    = 1
 	plainFormat    = 2

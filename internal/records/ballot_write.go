@@ -64,9 +64,12 @@ func (w *write) newProposerRequest() proposer.Request {
 		request.IsUnconditional = true
 		request.StoredBytes = replacement.GetSealedBytes()
 		request.Batcher = w
-		request.Change = func(_ register.ReadResult, slot wire.Version) (proposer.Effect, error) {
-			stored, err := w.sealValue(slot, replacement)
-			return proposer.Effect{Stored: stored}, err
+		request.ReadsBase = mayBeList(w.Key)
+		request.Change = func(base register.ReadResult, slot wire.Version) (effect proposer.Effect, err error) {
+			if replacement.Provenance, err = w.readIncompleteMarks(base); err == nil {
+				effect.Stored, err = w.sealValue(slot, replacement)
+			}
+			return effect, err
 		}
 	}
 	return request

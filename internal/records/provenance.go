@@ -1,12 +1,17 @@
 package records
 
 import (
+	"errors"
+	"strings"
+
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/protocol/register"
 )
 
 // An edit keeps the record's provenance, from which a later import learns what the edit changed. A write whose
 // author has not seen the entries that it replaces must not look like a decision to remove them, so it erases it.
+// No write of a client removes the marks of an incomplete list.
 
 // overwritesEntries reports whether patch replaces all entries of a Bundle, including any that its author has not seen.
 func overwritesEntries(patch jsonpatch.Patch) bool { return patch.OverwritesUntested("/entry") }
@@ -15,5 +20,24 @@ func eraseProvenance(provenance []byte) []byte {
 	if len(provenance) == 0 || string(provenance) == envelope.FirstFormatProvenance {
 		return provenance
 	}
-	return []byte(envelope.ErasedProvenance)
+	return envelope.EraseProvenance(provenance)
+}
+
+// mayBeList reports whether import may mark the record with key as incomplete.
+func mayBeList(key string) bool { return strings.HasPrefix(key, "Patient/") }
+
+// readIncompleteMarks returns the provenance of an unconditional write that replaces base: nil, unless base is marked.
+// It overwrites base.Value. A value that does not decrypt has no marks, so that a write can still replace it.
+func (w *write) readIncompleteMarks(base register.ReadResult) ([]byte, error) {
+	if len(base.Value) == 0 {
+		return nil, nil
+	}
+	replaced, err := w.env.store.openVersion(w.env.ctx, w.id, base.Version, base.Value, w.MemoryLimit)
+	if err != nil && !errors.Is(err, ErrUndecryptable) {
+		return nil, err
+	}
+	if !envelope.HasIncompleteMark(replaced.Provenance) {
+		return nil, nil
+	}
+	return envelope.EraseProvenance(replaced.Provenance), nil
 }

@@ -11,8 +11,10 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 const dispenseKey = "Patient/0/MedicationDispense"
@@ -281,4 +283,34 @@ func TestNoInterfaceServesAnIncompleteListAsAnOrdinaryOne(t *testing.T) {
 			t.Errorf("GET = %q with the body %s, expected %q", actual, body, expected)
 		}
 	}
+}
+
+func TestNoBlindWriteRemovesTheMark(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	key, ctx := formatKey(0), t.Context()
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	c.checkConflicts(c.newOversizedImport(), causeTooLarge)
+	put := records.Put{Value: []byte(`{"resourceType":"Bundle","entry":[]}`)}
+	replaceEntries := records.Patch{Text: []byte(`[{"op":"add","path":"/entry","value":[]}]`)}
+	anyVersion := records.Condition{Holds: func(wire.Version, bool) bool { return true }}
+	for index, request := range []records.WriteRequest{
+		{Change: put},
+		{Change: replaceEntries},
+		{Change: replaceEntries, Condition: anyVersion},
+		{Change: records.Delete{}},
+		{Change: put, RequestID: "first"},
+		{Change: put, Condition: anyVersion},
+	} {
+		request.Key = key
+		_, err := c.Records.(bulk.StorePool)[0].(*records.Store).Write(ctx, request)
+		requireNoError(t, err)
+		if _, err := c.Client.Get(ctx, key); !errors.Is(err, maskstore.ErrIncomplete) {
+			t.Fatalf("Get after write %d: error = %v, expected ErrIncomplete", index, err)
+		}
+	}
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "milk")).sharePatientIDs())
+	c.checkMark(key, true)
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "soy")).markComplete())
+	c.checkMark(key, false)
 }

@@ -76,6 +76,8 @@ type call struct {
 	open *proposal
 	// isDelegated says that another call may make the request take effect, as far as this one knows.
 	isDelegated bool
+	// needsExclusiveBallot says that a shared ballot has shown a base, whose value the request must read.
+	needsExclusiveBallot bool
 
 	// nextPrepare holds the options that earlier attempts have shown to be necessary.
 	nextPrepare register.PrepareOptions
@@ -97,7 +99,7 @@ func newCall(env Environment, request Request) *call {
 	if request.ID != 0 && request.expectsOneETag() {
 		c.lowerAnchor(request.Expected.Position())
 	}
-	c.nextPrepare = register.PrepareOptions{NeedsValue: !request.IsUnconditional, StoredBytes: request.StoredBytes}
+	c.nextPrepare = register.PrepareOptions{NeedsValue: request.needsBaseValue(), StoredBytes: request.StoredBytes}
 	return c
 }
 

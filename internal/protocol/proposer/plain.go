@@ -11,11 +11,16 @@ const maxSharedAttemptCount = 2
 
 // allowsSharedBallot is false while a proposal is open, because a shared ballot has no base that would show its fate.
 func (c *call) allowsSharedBallot() bool {
-	return c.request.isPlain() && c.open == nil && c.ticket.order == nil && c.contention.failureCount < maxSharedAttemptCount
+	isUncontended := c.ticket.order == nil && c.contention.failureCount < maxSharedAttemptCount
+	return c.request.isPlain() && c.open == nil && isUncontended && !c.needsExclusiveBallot
 }
 
 // writeShared uses a shared ballot. Its promises prove that no version with a request table is chosen below it.
 func (c *call) writeShared(prepared register.PrepareResult) (*Result, error) {
+	if c.request.ReadsBase && prepared.Counter > 0 && !prepared.Ballot.IsZero() {
+		c.needsExclusiveBallot = true
+		return nil, nil
+	}
 	p, err := c.evaluateRequest(prepared.Base, c.selectChainStart(prepared.Counter))
 	if err != nil {
 		return nil, err

@@ -28,10 +28,10 @@ func (c *call) evaluateRequest(base register.ReadResult, slot wire.Version) (*pr
 
 func (c *call) evaluateChange(change Change, base register.ReadResult, slot wire.Version) (*proposal, error) {
 	base.Version = base.Version.ETag()
-	if c.request.IsUnconditional {
-		base.Value = nil
-	} else {
+	if c.request.needsBaseValue() {
 		base.Value = bytes.Clone(base.Value)
+	} else {
+		base.Value = nil
 	}
 	effect, err := c.runChange(change, base, slot)
 	if err != nil {
@@ -63,7 +63,7 @@ func (c *call) canRepeatProposal(base wire.Version, table *requesttable.Table) b
 	switch {
 	case c.open == nil || !c.open.isBatchUndecidedIn(table, c.env.Now()):
 		return false
-	case c.request.IsUnconditional:
+	case !c.request.needsBaseValue():
 		return c.open.etag.Counter > base.Counter
 	}
 	return c.open.baseETag == base.ETag()

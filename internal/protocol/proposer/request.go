@@ -15,6 +15,9 @@ type Request struct {
 	// IsUnconditional replaces any version, and starts a new chain. Change then gets no current value,
 	// and must return one.
 	IsUnconditional bool
+	// ReadsBase gives the Change of an unconditional request the value that it replaces, so that the new value can keep
+	// a part of it. Change gets no value for a version that never takes effect, or under a map without ballots.
+	ReadsBase bool
 	// Expected, unless zero, is the one ETag that the request may replace. Change is called only for that ETag.
 	// Change itself tests any other condition.
 	Expected wire.Version
@@ -70,6 +73,8 @@ type Result struct {
 }
 
 func (r *Request) isPlain() bool { return r.IsUnconditional && r.ID == 0 }
+
+func (r *Request) needsBaseValue() bool { return !r.IsUnconditional || r.ReadsBase }
 
 // isAnchored reports whether every call for the request knows an anchor that is valid for all its copies.
 func (r *Request) isAnchored() bool { return r.ID == 0 || r.expectsOneETag() }

@@ -315,3 +315,22 @@ func TestFenceRecordStoresTheBaseInANewBallot(t *testing.T) {
 		t.Errorf("FenceRecord returned %+v and %v, expected the base in round 4", fenced, err)
 	}
 }
+
+func TestPlainWriteThatReadsItsBaseDerivesFromTheVersionThatItReplaces(t *testing.T) {
+	edited := makeState(makeETag(1).NextSlot(), 4, requesttable.Table{LastConditional: makeETag(1).NextSlot().Position()})
+	env := &scriptedEnvironment{stores: []bool{false, true}}
+	env.addSharedPrepare(2, 1)
+	env.addPrepare(3, true, makeBase(1, 1))
+	env.addPrepare(5, true, func() register.ReadResult {
+		base := edited()
+		base.Value = []byte("edited")
+		return base
+	})
+	copyBase := func(base register.ReadResult, _ wire.Version) (Effect, error) {
+		return Effect{Stored: append([]byte("after "), base.Value...)}, nil
+	}
+	_, err := env.runWrite(Request{IsUnconditional: true, ReadsBase: true, Change: copyBase})
+	if err != nil || len(env.sent) != 2 || string(env.sent[0].Value) != "after \x01" || string(env.sent[1].Value) != "after edited" {
+		t.Fatalf("Write sent %+v and returned %v, expected one value for each exclusive ballot's base", env.sent, err)
+	}
+}

@@ -14,7 +14,8 @@ import (
 )
 
 // Provenance is what import and restore keep in a record's envelope, where clients do not see it.
-// A client's conditional write preserves it, and a blind write erases it. Times are Unix microseconds.
+// A client's conditional write preserves it, and a blind write erases all but its incomplete marks.
+// Times are Unix microseconds.
 type Provenance struct {
 	Origin
 	// DefaultWriteID stands in for the mark of each source that has none, or is 0. Restore sets it
@@ -78,19 +79,26 @@ func Decode(plaintext envelope.Plaintext) Provenance {
 	headerBytes, err := binary.Decode(plaintext.Provenance, binary.BigEndian, &header)
 	p, encodedMarks := Provenance{DefaultWriteID: header.DefaultWriteID}, plaintext.Provenance[headerBytes:]
 	switch {
+	case envelope.IsErased(plaintext.Provenance):
+		return Provenance{incompleteMarks: decodeMarks(plaintext.Provenance[len(envelope.ErasedProvenance):])}
 	case err == nil && header.Format == provenanceFormat && len(encodedMarks) >= sequenceBytes:
 		p.sequence, encodedMarks = binary.BigEndian.Uint64(encodedMarks), encodedMarks[sequenceBytes:]
 	case err != nil || header.Format != firstProvenanceFormat:
 		return Provenance{Origin: Origin{IsLegacyEdit: string(plaintext.Provenance) == envelope.FirstFormatProvenance}}
 	}
-	p.marks = make([]mark, len(encodedMarks)/markBytes)
-	_, _ = binary.Decode(encodedMarks, binary.BigEndian, p.marks) // the length fits
+	p.marks = decodeMarks(encodedMarks)
 	if p.Origin = header.Origin; header.ValueHash != HashValue(plaintext) {
 		p.resetOrigin()
 	}
 	p.extractPosition()
 	p.extractIncompleteMarks()
 	return p
+}
+
+func decodeMarks(encoded []byte) []mark {
+	marks := make([]mark, len(encoded)/markBytes)
+	_, _ = binary.Decode(encoded, binary.BigEndian, marks) // the length fits
+	return marks
 }
 
 // resetOrigin applies a client's write. That of a mere copy of a value of release 0.1.0 is a legacy edit, like that of the value itself.

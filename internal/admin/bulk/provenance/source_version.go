@@ -30,10 +30,10 @@ func EncodeSourceVersion(choice, candidate wire.Version) []byte {
 }
 
 // AppendSourceVersion returns provenance with EncodeSourceVersion(choice, candidate) in place of any earlier one.
-// If that exceeds envelope.MaxProvenanceBytes, envelope.ErasedProvenance replaces provenance.
+// If that exceeds envelope.MaxProvenanceBytes, provenance is erased.
 func AppendSourceVersion(provenance []byte, choice, candidate wire.Version) []byte {
 	if provenance = TrimSourceVersion(provenance); len(provenance)+encodedProvenanceBytes > envelope.MaxProvenanceBytes {
-		provenance = []byte(envelope.ErasedProvenance)
+		provenance = envelope.EraseProvenance(provenance)
 	}
 	return slices.Concat(provenance, EncodeSourceVersion(choice, candidate))
 }

@@ -72,7 +72,7 @@ const erasureSource = envelope.ErasedProvenance
 
 // markErasure keeps an erasure visible to the other sources once this one has written the record.
 func (m *merger) markErasure() {
-	if string(provenance.TrimSourceVersion(m.Record.Provenance)) == envelope.ErasedProvenance {
+	if envelope.IsErased(m.Record.Provenance) {
 		m.provenance.SetMark(erasureSource, int64(m.Version.Sequence))
 	}
 }
