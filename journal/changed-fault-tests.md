@@ -383,6 +383,31 @@ These scripts are not in the repository. Copies of them were adapted to the fixe
 | Four scripts of restores, and two of identity | They follow the suspension, the confirmation and the refusal to replace a value. | Accepted. Their final checks are unchanged. |
 | Import's fuzzer | It exempts the charts of a blocked patient, in about 15% of its checks, and that patient's missing entries. | **Weaker, and left.** It does not require that a blocked chart stays unchanged. The operator's model does, but not through the commands. |
 
+### Changes before release 0.5.0
+
+A further model-run reviewer, which had written none of them, read these changes. It also read every removed line of the simulator and of the gateway's tests since 32584e2c.
+Nobody else has checked its two restorations.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `checkEvictedOutcomes` (59c231ae) | After failing seeds, an applied request needed only to be the base of any Store, even of one that never took effect. | **Weaker. Restored.** The first check was wrong. In seed 40, the request's Store reaches three members, an unconditional write takes it as an unstable base and evicts its entry, and that write succeeds. A chain of Stores must now lead from the request to a version that took effect, and from a replaced request none may. That explains all ten failures among the first 576 seeds of `--ballots from-start --small-tables`, and 3,000 seeds have no such violation. **Seed 1709 stalls**, with either check. |
+| Simulator: small tables (f35db848) | A success without an ETag stays open in the history, and a full table may refuse. | Accepted. Both apply only to the new option or are judged by the check above. The excuse for a second effect is narrower than before. |
+| Simulator: abbreviated tables (59c231ae) | The checker expands them. | As strict. A table that it cannot expand is malformed. |
+| `requireRecordCount` (2af3d2f1) | It waits while the missing records are listed as undecided. | Accepted. A server abstains on those, as the manual says. A surplus or an unlisted gap still fails at once, and the count must become exact. |
+| `TestConcurrentSettlementsKeepTheOrderOfETags` (2af3d2f1) | A script replaces the expected failure of a seed. | As strict |
+| `TestChangeReplacesFullDisksFirst` (d458848e) | It tests the server's partitions instead of the list of servers. | As strict. A transition lists a server that has left every group. |
+| The binding model (80bb244b, 130366c8) | Its operator confirms nobody beside an omitted patient, and an omitted patient does not count as described. | Accepted. Both follow the operator's stated rule, and no check changed. |
+| The tests of evicted requests (1798d469, 3cd472e5) | An expected failure became a test of the outcome, and the stored bytes changed. | Stricter. That format was unreleased. |
+| Ballots by default (fd11d577) | Most tests of clusters now have ballots. | Stricter for those. **Eight tests, and the fixture of `internal/server`, were pinned to the old protocol,** and need successors when it is deleted. With ballots, anti-entropy must complete a write with five holders instead of four, which is its rule. |
+| `requireValueOrOpenProposal` (93b5044a) | Two more tests use it. | Accepted for the upgrade, and stricter for the test that had skipped the record |
+| The transport's race tests (a12dbd26) | They no longer share their cores. | As strict. No assertion changed, but one test of them depends on an idle machine. |
+| Four model tests of import (95924c8d) | They run only without the race detector. | **Weaker for data races, and left,** because they take minutes under the detector. The other tests of their package still run under it. |
+| `TestAntiEntropyPacesEachServerAndReportsItsBacklog` (8078ba4a) | It allowed 10% more than the rate's limit. | **Weaker. Restored.** The test had counted the copies from before its interval. |
+| Simulator: agents, heartbeats, large changes, reads without values (954d61d0, a52fe91f, 18339d08) | Up to four agents, liars that invent agents, and two options | Stricter. A lying new server is now excused during a transition too, as it was outside one. |
+| Simulator: steady writers (e826e043, 84f0b8cd) | Added to every seed with ballots, and made an option when they found a stall | Stricter than before both. The stall is simulator-41. **No test runs seeds with that option.** |
+| The harness's liars (24f4fac9) | They lie before their first activation. | Stricter |
+| The gateway's limits (da2d9f8c, 18339d08, 97ec06c6, af8fbc80) | Reservations name a token, the tests' total grows by the 8 MiB of a new class, and two tests moved. | As strict. The shared part is the same. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:

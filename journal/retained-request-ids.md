@@ -46,7 +46,7 @@ The run on reserved cores suggests a lack of CPU: each server still reads, hashe
 
 - With clocks that differ by up to an hour, a request expired at once, and a second copy recorded a conflict. The first copy was still running, and returned that conflict although its own proposal had taken effect (seeds 96 and 356).
   A call whose anchor is below the horizon now reports an unknown outcome instead of another copy's failure.
-- A first check demanded that the value of an evicted success appear in a stable version or its entries. An unconditional write can replace an unstable base and evict its entry, so the check also accepts a value that was the base of a later Store.
+- A first check demanded that the value of an evicted success appear in a stable version or its entries. An unconditional write can replace an unstable base and evict its entry, so the check also follows the bases of the Stores that took effect.
 
 ## What remains
 

@@ -174,12 +174,13 @@ func TestAntiEntropyPacesEachServerAndReportsItsBacklog(t *testing.T) {
 	s.installRecords(recordCount, s.servers[2:10])
 	countMissing := func(server *server) int { return recordCount - int(server.replica.Status().RecordCount) }
 	s.waitUntil("the repair starts", func() bool { return countMissing(s.lagging[0]) < recordCount })
+	initialCounts := []int{countMissing(s.lagging[0]), countMissing(s.lagging[1])}
 	s.runFor(time.Second / 2)
-	for _, server := range s.lagging {
+	for index, server := range s.lagging {
 		missingCount := countMissing(server)
-		rate := 2 * (recordCount - missingCount)
-		s.require(rate > ratePerServer*3/4 && rate < ratePerServer*11/10,
-			"%s gets %d records a second, expected about %d", server.ID, rate, ratePerServer)
+		rate := 2 * (initialCounts[index] - missingCount)
+		s.require(rate > ratePerServer*3/4 && rate <= ratePerServer,
+			"%s gets %d records a second, expected nearly %d", server.ID, rate, ratePerServer)
 		backlog := s.agents[0].agent.GetReport().Backlog[server.ID]
 		s.require(backlog > missingCount*9/10 && backlog < missingCount*11/10,
 			"the backlog of %s is %d, expected about %d", server.ID, backlog, missingCount)

@@ -26,8 +26,9 @@ type ballotHistory struct {
 	baseETags map[wire.Version]wire.Version
 	// effectiveETags are the truncated ETags of the stable versions, of their tables' entries, and of the bases of both.
 	effectiveETags map[wire.Version]bool
-	usedBases      []wire.Version // the ETag of the base of each Store
-	hasHorizon     bool           // in some table
+	// successorETags has, for each base, the truncated ETags of the Stores in exclusive ballots, which continue its table.
+	successorETags map[wire.Version][]wire.Version
+	hasHorizon     bool // in some table
 	announcements  [][]byte
 	refusedBatches []*batch // in which no patch applied, so that they kept the ETag
 
@@ -89,9 +90,12 @@ func (r *record) hasTakenEffect(etag wire.Version) bool {
 }
 
 func (r *record) addBase(version, base wire.Version) {
-	r.ballots.usedBases = append(r.ballots.usedBases, base.ETag())
 	if r.ballots.baseETags == nil {
 		r.ballots.baseETags = map[wire.Version]wire.Version{}
+		r.ballots.successorETags = map[wire.Version][]wire.Version{}
+	}
+	if baseETag := requesttable.TruncateETag(base); version.RecordBallot.IsExclusive() {
+		r.ballots.successorETags[baseETag] = append(r.ballots.successorETags[baseETag], requesttable.TruncateETag(version))
 	}
 	if version.Sequence > 0 && version.ETag() != base.ETag() && !version.RecordBallot.IsZero() {
 		r.ballots.baseETags[requesttable.TruncateETag(version)] = requesttable.TruncateETag(base)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The counts of the seeds that exceed the capacity of a request table.
@@ -31,27 +32,36 @@ func (s *simulation) mayForgetRequests(r *record) bool {
 	return s.getGeneration(r) != 0 || (r.ballots.hasHorizon && mayExpire)
 }
 
-// checkEvictedOutcomes requires that a value of an applied request was used, and that no value of a replaced one has taken effect.
+// checkEvictedOutcomes requires that a request was reported as applied if, and only if, one of its values has taken effect.
 func (s *simulation) checkEvictedOutcomes(r *record, request *repetition) {
 	if len(request.evictedOutcomes) == 0 || s.mayForgetRequests(r) {
 		return
 	}
-	hasEffect := slices.ContainsFunc(request.entries, func(entry *access) bool { return r.hasTakenEffect(entry.version) })
-	// An unconditional write that evicts the entry of its base leaves no other trace of that base.
-	wasBase := slices.ContainsFunc(request.entries, func(entry *access) bool {
-		return !entry.version.IsZero() && slices.Contains(r.ballots.usedBases, entry.version)
-	})
+	hasEffect := slices.ContainsFunc(request.entries, func(entry *access) bool { return r.hasEffectiveDescendant(entry.version) })
 	hasConflict := request.hasResult && request.result.IsZero()
 	for _, outcome := range request.evictedOutcomes {
-		isJustified := !hasEffect
-		if outcome == requesttable.Applied {
-			isJustified = hasEffect || wasBase
-		}
-		if hasConflict || !isJustified {
+		if hasConflict || hasEffect != (outcome == requesttable.Applied) {
 			s.reportViolation(ViolationRepeatedRequest, "an evicted request of %v has the outcome %d; effect: %t, conflict: %t",
 				r, outcome, hasEffect, hasConflict)
 		}
 	}
+}
+
+// hasEffectiveDescendant reports whether etag has taken effect, or a chain of Stores leads from it to an ETag that has.
+// An unconditional write that evicts the entry of its base leaves no other trace of that base.
+func (r *record) hasEffectiveDescendant(etag wire.Version) bool {
+	if etag.IsZero() {
+		return false
+	}
+	descendants := []wire.Version{requesttable.TruncateETag(etag)}
+	for index := 0; index < len(descendants); index++ {
+		for _, successor := range r.ballots.successorETags[descendants[index]] {
+			if !slices.Contains(descendants, successor) {
+				descendants = append(descendants, successor)
+			}
+		}
+	}
+	return slices.ContainsFunc(descendants, r.hasTakenEffect)
 }
 
 // expandTable returns the whole form of a table that some earlier table of r can expand, and any other as it is.
