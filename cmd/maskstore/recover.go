@@ -10,11 +10,10 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster/distribution"
-	"pickett.example/maskstore/internal/repair"
 )
 
 func newRecoverCommand() *cobra.Command {
-	var options repair.RecoverOptions
+	var options recovery.RecoverOptions
 	var isJSON bool
 	command := addAdministration(&cobra.Command{
 		Use:   "recover",
@@ -42,7 +41,7 @@ Partitions that may have lost writes refuse clients until "maskstore restore" ha
 	return command
 }
 
-func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) error {
+func runRecover(a *administration, options recovery.RecoverOptions, isJSON bool) error {
 	keyring, err := a.configuration.LoadKeyring(a.Store().Map())
 	if err != nil {
 		return err
@@ -62,22 +61,22 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 		_, err = fmt.Fprintln(a.command.OutOrStdout(), text)
 		return err
 	}
-	options.ReportRecord = func(found repair.RecoveredRecord) error {
+	options.ReportRecord = func(found recovery.RecoveredRecord) error {
 		record := recovery.DescribeRecord(keyring, found)
 		return printLine(record, record.String())
 	}
-	summary, err := repair.Recover(a, options)
+	summary, err := recovery.Recover(a, options)
 	if err == nil || summary.RecoveredPartitionCount+summary.FailedPartitionCount > 0 {
 		err = errors.Join(err, printLine(summary, recovery.FormatSummary(summary, options.IsDryRun)))
 	}
 	return explainRecoveryError(summary, err)
 }
 
-func explainRecoveryError(summary repair.RecoverySummary, err error) error {
+func explainRecoveryError(summary recovery.Summary, err error) error {
 	switch {
-	case errors.Is(err, repair.ErrTooFewSurvivors):
+	case errors.Is(err, recovery.ErrTooFewSurvivors):
 		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records", err)
-	case errors.Is(err, repair.ErrUncheckedSurvivors):
+	case errors.Is(err, recovery.ErrUncheckedSurvivors):
 		return fmt.Errorf("%w\nstart a repair agent; only if it cannot activate them, pass --allow-missing-records", err)
 	case errors.Is(err, distribution.ErrListUnavailable):
 		return fmt.Errorf("%w\nkeep the data of these servers, and pass --ignore only for one that is known to lie: %v", err, summary.BlockingIDs)
@@ -94,12 +93,12 @@ func addDiscardUnreadableFlag(command *cobra.Command, discardsUnreadable *bool) 
 }
 
 func explainReadErrors(err error) error {
-	if errors.Is(err, repair.ErrReadErrors) {
+	if errors.Is(err, recovery.ErrReadErrors) {
 		return fmt.Errorf("%w\nrepair the disks of these servers; only if the errors are permanent, pass --discard-unreadable", err)
 	}
 	return err
 }
 
-func (a *administration) lockRecovery() (publish repair.Publisher, unlock func(), err error) {
+func (a *administration) lockRecovery() (publish recovery.Publisher, unlock func(), err error) {
 	return membership.LockRecovery(a.command.Context(), a, a.configuration, a.command.ErrOrStderr())
 }

@@ -4,13 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster/distribution"
-	"pickett.example/maskstore/internal/repair"
 )
 
 func TestFailedListDownloadAdvisesKeepingTheSurvivors(t *testing.T) {
 	ids := []string{"s7", "s8"}
-	message := explainRecoveryError(repair.RecoverySummary{FailedIDs: ids, BlockingIDs: ids}, distribution.ErrListUnavailable).Error()
+	message := explainRecoveryError(recovery.Summary{FailedIDs: ids, BlockingIDs: ids}, distribution.ErrListUnavailable).Error()
 	if strings.Contains(message, "give up") || !strings.Contains(message, "keep the data") || !strings.Contains(message, "[s7 s8]") {
 		t.Errorf("message is %q, expected advice to keep the data of %v", message, ids)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/status"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/daemon"
 )
 
@@ -62,7 +62,7 @@ func collectStatus(command *cobra.Command, timeout time.Duration) (*status.Repor
 		Identity:    session.credentials.Identity(),
 		Agents:      session.config.RepairAgents,
 		Timeout:     timeout,
-		FetchReport: func(ctx context.Context, agent cluster.Server) (repair.Report, error) {
+		FetchReport: func(ctx context.Context, agent cluster.Server) (agent.Report, error) {
 			return daemon.FetchReport(ctx, session.credentials, session.store, agent)
 		},
 	})

@@ -8,9 +8,9 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -82,7 +82,7 @@ func (s *Suspension) suspendEmptyCluster(ctx context.Context, hasValue func() (b
 		store := s.connection.Store()
 		remote.NewCaller(s.connection).ExchangeMaps(store.Map().Servers)
 		if !s.options.hasSelection() && store.Map().Recovery.CountSuspendedPartitions() == 0 {
-			err = repair.SuspendEmptyCluster(s.connection, s.newPublisher(ctx), hasValue)
+			err = recovery.SuspendEmptyCluster(s.connection, s.newPublisher(ctx), hasValue)
 		}
 	})
 	return err
@@ -101,17 +101,17 @@ func (s *Suspension) resumePartitions(ctx context.Context, source *Backup, suspe
 		return fmt.Errorf(`the restore has finished, but %d partitions stay suspended until "maskstore recover --accept-data-loss": %w`,
 			suspended.Recovery.CountSuspendedPartitions(), err)
 	}
-	s.connection.RunTask(func() { err = repair.ResumePartitions(suspended, s.newPublisher(ctx)) })
+	s.connection.RunTask(func() { err = recovery.ResumePartitions(suspended, s.newPublisher(ctx)) })
 	return err
 }
 
 func (s *Suspension) checkReturnedDisks() (err error) {
-	s.connection.RunTask(func() { err = repair.CheckReturnedDisks(s.connection) })
+	s.connection.RunTask(func() { err = recovery.CheckReturnedDisks(s.connection) })
 	return err
 }
 
 // newPublisher returns a publisher that holds the lock of settle and recover for one epoch at a time.
-func (s *Suspension) newPublisher(ctx context.Context) repair.Publisher {
+func (s *Suspension) newPublisher(ctx context.Context) recovery.Publisher {
 	return func(edit func(next *cluster.Map) error) error {
 		publish, unlock, err := membership.LockRecovery(ctx, s.connection, s.configuration, s.notices)
 		if err != nil {

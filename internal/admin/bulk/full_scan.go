@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 // This file has the scan of export and list, which accounts for every record, including those that it cannot read.
@@ -26,7 +26,7 @@ func (c *Cluster) PrepareFullScan(ctx context.Context, options Options) (*cluste
 		return nil, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.Identity.Role, pki.RoleAdmin)
 	}
 	// Servers refuse to list a partition under an old map. Unlike a read, that needs no record to be available.
-	lister := repair.NewLister(ctx, c.Coordinator, c.Store)
+	lister := scan.NewLister(ctx, c.Coordinator, c.Store)
 	defer lister.Close()
 	if _, err := lister.ListPartition(0, options.GetTimeout()); err != nil {
 		return nil, fmt.Errorf("list partition 0: %w", err)

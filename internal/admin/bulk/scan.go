@@ -16,7 +16,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 // listConcurrency is the number of partitions that are listed at a time.
@@ -106,7 +106,7 @@ func (c *Cluster) VisitRecordIDs(ctx context.Context, options Options, visit fun
 	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(listConcurrency)
-	lister := repair.NewLister(groupCtx, c.Coordinator, c.Store)
+	lister := scan.NewLister(groupCtx, c.Coordinator, c.Store)
 	defer lister.Close()
 	for partition := range uint32(partitionCount) {
 		group.Go(func() error {

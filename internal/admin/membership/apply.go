@@ -11,8 +11,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/scan"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -62,7 +62,7 @@ type Options struct {
 type change struct {
 	Options
 	env        remote.Environment
-	replicator *repair.Replicator
+	replicator *scan.Replicator
 	// current is the map on which this change builds. A map with other servers in the store is a conflict.
 	current *cluster.Map
 	faulty  []cluster.Server // members that failed to catch up
@@ -72,7 +72,7 @@ func newChange(env remote.Environment, options Options) *change {
 	if options.ReportProgress == nil {
 		options.ReportProgress = func(Progress) {}
 	}
-	return &change{Options: options, env: env, replicator: repair.NewReplicator(env)}
+	return &change{Options: options, env: env, replicator: scan.NewReplicator(env)}
 }
 
 // Apply changes the cluster's membership to options.Target, and returns once the closing epoch is sent.
@@ -191,7 +191,7 @@ func (c *change) finishStep() error {
 		return err
 	}
 	targetByID := indexByID(c.Target)
-	joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return targetByID[join.Server.ID].ID == "" })
+	joins = slices.DeleteFunc(joins, func(join scan.Join) bool { return targetByID[join.Server.ID].ID == "" })
 	return c.waitForNewMembers(joins)
 }
 
@@ -367,7 +367,7 @@ func hasMap(reply *wire.Reply, clusterMap *cluster.Map) bool {
 	return reply != nil && reply.Map == clusterMap.ID()
 }
 
-func listPartitions(joins []repair.Join) (partitions []uint32) {
+func listPartitions(joins []scan.Join) (partitions []uint32) {
 	for _, join := range joins {
 		partitions = append(partitions, join.Partitions...)
 	}
@@ -383,7 +383,7 @@ func listAllPartitions(clusterMap *cluster.Map) []uint32 {
 	return partitions
 }
 
-func countPartitions(joins []repair.Join) (count int) {
+func countPartitions(joins []scan.Join) (count int) {
 	for _, join := range joins {
 		count += len(join.Partitions)
 	}

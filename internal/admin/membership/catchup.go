@@ -9,7 +9,9 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/repair/scan"
+	"pickett.example/maskstore/internal/repair/verdict"
 )
 
 // This file has the waits for members to catch up. Only a member itself says whether it has caught up, so a
@@ -33,7 +35,7 @@ func countSpareSources(thresholds quorum.Thresholds) int {
 }
 
 // waitForNewMembers returns once the server of each of joins has caught up or is known to be faulty.
-func (c *change) waitForNewMembers(joins []repair.Join) error {
+func (c *change) waitForNewMembers(joins []scan.Join) error {
 	stallsAt := c.env.Now() + stallTimeout
 	nextCheckAt, checkedCount := c.env.Now()+halvingTimeout, countPartitions(joins)
 	return c.pollPhase(PhaseCatchUp, countPartitions(joins), func() (remainingCount int, waitingFor []string) {
@@ -57,7 +59,7 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 			c.addFaultyMembers(supplied, listJoiningServers(joins))
 		}
 		faultyByID := indexByID(c.faulty)
-		joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return faultyByID[join.Server.ID].ID != "" })
+		joins = slices.DeleteFunc(joins, func(join scan.Join) bool { return faultyByID[join.Server.ID].ID != "" })
 		for _, join := range joins {
 			waitingFor = append(waitingFor, join.Server.ID)
 		}
@@ -65,22 +67,22 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 	})
 }
 
-// catchUpServers is repair.CatchUpServers. It runs again if a server has restarted meanwhile, but only once, because a liar can always claim that.
+// catchUpServers is agent.CatchUpServers. It runs again if a server has restarted meanwhile, but only once, because a liar can always claim that.
 func (c *change) catchUpServers(servers []cluster.Server) (supplied, completed []cluster.Server) {
 	before := c.replicator.ExchangeMaps(servers)
-	supplied, completed = repair.CatchUpServers(c.env, servers)
+	supplied, completed = agent.CatchUpServers(c.env, servers)
 	hasSameBootID := func(a, b *wire.Reply) bool {
 		return a == b || a != nil && b != nil && a.Control.BootID == b.Control.BootID
 	}
 	if slices.EqualFunc(before, c.replicator.ExchangeMaps(servers), hasSameBootID) {
 		return supplied, completed
 	}
-	return repair.CatchUpServers(c.env, servers)
+	return agent.CatchUpServers(c.env, servers)
 }
 
 // deferUndecidedRecords drops the joins that lack only undecided records, unless this is the last step.
 // Their write-backs may need the members that later steps add, as when the present ones have full disks.
-func (c *change) deferUndecidedRecords(joins []repair.Join) (remaining []repair.Join) {
+func (c *change) deferUndecidedRecords(joins []scan.Join) (remaining []scan.Join) {
 	if hasTarget(c.current, c.Target) {
 		return joins
 	}
@@ -98,7 +100,7 @@ func (c *change) deferUndecidedRecords(joins []repair.Join) (remaining []repair.
 	return remaining
 }
 
-func listJoiningServers(joins []repair.Join) (servers []cluster.Server) {
+func listJoiningServers(joins []scan.Join) (servers []cluster.Server) {
 	for _, join := range joins {
 		servers = append(servers, join.Server)
 	}
@@ -150,7 +152,7 @@ func (c *change) findBlockingMembers(draft *cluster.Map) (blocking []cluster.Ser
 	spareCount, partitions := max(0, countSpareSources(c.current.Thresholds())), listPartitions(findJoins(draft))
 	// A new member that finishStep did not wait for counts until it reports that it has every record.
 	unfinished := c.replicator.FindUnfinishedJoins(c.current, findJoins(c.current))
-	for index, incomplete := range c.replicator.FindMembers(c.current, 0, partitions, repair.IsIncomplete) {
+	for index, incomplete := range c.replicator.FindMembers(c.current, 0, partitions, verdict.IsIncomplete) {
 		for _, join := range unfinished {
 			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
 				incomplete = append(incomplete, join.Server)

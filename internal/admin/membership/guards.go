@@ -8,7 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 // This file has the checks that keep an epoch from causing a stale read, an outage or the loss of a last copy.
@@ -50,7 +50,7 @@ func (c *change) requireWritableGroups(draft *cluster.Map, failed []cluster.Serv
 		}
 	}
 	isWorking := func(id string) bool { return failedByID[id].ID == "" }
-	partitions := listPartitions(slices.DeleteFunc(findJoins(draft), func(join repair.Join) bool { return isWorking(join.Server.ID) }))
+	partitions := listPartitions(slices.DeleteFunc(findJoins(draft), func(join scan.Join) bool { return isWorking(join.Server.ID) }))
 	isActive := func(summary *wire.Summary) bool { return summary.State == wire.StateActive }
 	for index, active := range c.replicator.FindMembers(c.current, c.current.Thresholds().WriteQuorum, partitions, isActive) {
 		writable := slices.DeleteFunc(active, func(server cluster.Server) bool { return !isWorking(server.ID) })

@@ -11,8 +11,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 // Plan describes the epochs that lead from the current map to a target membership.
@@ -109,7 +109,7 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 }
 
 // findJoins returns the servers that join groups in clusterMap's epoch.
-func findJoins(clusterMap *cluster.Map) (joins []repair.Join) {
+func findJoins(clusterMap *cluster.Map) (joins []scan.Join) {
 	partitionsByID := map[string][]uint32{}
 	for partition := range uint32(clusterMap.PartitionCount) {
 		joiningIDs, _ := clusterMap.GetChange(partition)
@@ -119,7 +119,7 @@ func findJoins(clusterMap *cluster.Map) (joins []repair.Join) {
 	}
 	for _, server := range clusterMap.Servers {
 		if partitions := partitionsByID[server.ID]; len(partitions) > 0 {
-			joins = append(joins, repair.Join{Server: server, Partitions: partitions})
+			joins = append(joins, scan.Join{Server: server, Partitions: partitions})
 		}
 	}
 	return joins

@@ -4,15 +4,15 @@ import (
 	"crypto/ed25519"
 	"errors"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // NewPublisher returns the function with which settle and recover sign an epoch.
 // Like PublishValueKey, it takes no lock and keeps the membership.
-func NewPublisher(env remote.Environment, signingKey ed25519.PrivateKey) repair.Publisher {
+func NewPublisher(env remote.Environment, signingKey ed25519.PrivateKey) recovery.Publisher {
 	return func(edit func(next *cluster.Map) error) error {
 		c := newChange(env, Options{SigningKey: signingKey})
 		for {

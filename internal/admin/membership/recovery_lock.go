@@ -9,8 +9,8 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
 )
 
@@ -20,7 +20,7 @@ const recoveryLockPollInterval = 100 * time.Millisecond
 // of the state directory, because each new epoch would make them fail, and writes a line to notices if it does.
 func LockRecovery(
 	ctx context.Context, env remote.Environment, configuration config.Client, notices io.Writer,
-) (publish repair.Publisher, unlock func(), err error) {
+) (publish recovery.Publisher, unlock func(), err error) {
 	authority, err := configuration.LoadAuthority()
 	if err != nil {
 		return nil, nil, err

@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 // draftKey signs the maps that only serve to compute placements. No host accepts its signature.
@@ -77,5 +77,5 @@ func listDepartingMembers(current *cluster.Map, target []cluster.Server) []clust
 
 // mayLackUsableData reports whether the server's site is revoked, or the server joins groups in the current epoch.
 func mayLackUsableData(current *cluster.Map, server cluster.Server, revocations *revocation.List) bool {
-	return isSiteRevoked(revocations, server.Site) || len(repair.GetJoinedPartitions(current, server.ID)) > 0
+	return isSiteRevoked(revocations, server.Site) || len(scan.GetJoinedPartitions(current, server.ID)) > 0
 }

@@ -1,253 +1,278 @@
-// Package recovery is the administrator's side of repair.Settle and repair.Recover: it decrypts what
-// they find, presents it, and encrypts the administrator's choice. Package repair never sees a secret.
 package recovery
 
 import (
-	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/scan"
+	"pickett.example/maskstore/internal/repair/task"
+	"pickett.example/maskstore/internal/repair/verdict"
 )
 
-// candidateIDBytes of a value's digest identify a candidate. The text of a version cannot,
-// because a forger can give another value the same text.
-const candidateIDBytes = 16
+const maxConcurrentSettleCount = 16
 
-var (
-	errNoChoice = errors.New("run the command again with --choose CANDIDATE or --delete")
-	errChanged  = errors.New("a client may have written it while the command ran; check the candidates, and choose again")
-	errOtherKey = errors.New("the value names another record's key")
-	errNoKey    = errors.New("the value is a deletion without a key")
-)
-
-// Choice is what the administrator wants stored. The zero Choice only shows the candidates.
-type Choice struct {
-	CandidateIDs []string // at most one for each record
-	IsDeletion   bool
-	Writer       string // the administrator's ID
-	// DiscardsUnreadable permits a choice despite repair.Dispute.UnreadableIDs.
-	DiscardsUnreadable bool
+// SettleOptions are the arguments of SettleIDs. Of the functions, only Publish blocks.
+type SettleOptions struct {
+	Publish Publisher
+	// KeyedIDs are the IDs of the keys that the administrator has named. They are settled too.
+	KeyedIDs []wire.RecordID
+	// NamesRecord reports whether stored decrypts to a key whose ID is id. False without an error
+	// means that no client or administrator wrote it. If NamesRecord is nil, that holds for every value.
+	NamesRecord func(id wire.RecordID, version wire.Version, stored []byte) (bool, error)
+	// Choose returns the value that the administrator picks, encrypted for version, which has no digest yet.
+	// It may be called again for one record, and only the last result is stored. An error ends the record's settlement.
+	// With the zero version it only checks the choice, and its value is not used.
+	Choose func(dispute Dispute, version wire.Version) (stored []byte, err error)
+	// ReportVersion receives each record that was settled or that a vote decided, with its version.
+	ReportVersion func(wire.RecordID, wire.Version)
+	GetWallTime   func() time.Time
 }
 
-// resolveFor returns the choice that applies to dispute.
-func (c Choice) resolveFor(dispute repair.Dispute) Choice {
-	if dispute.KeepsValue {
-		c.CandidateIDs, c.IsDeletion = []string{getCandidateID(dispute.Current)}, dispute.Current.ETag().IsZero()
+// SettleIDs decides undecided records. Each of ids names a record, one of its auxiliary registers, or a forgery.
+//
+// Where a vote decides, SettleIDs only brings the abstaining members up to date. Otherwise it stores
+// the administrator's choice as a new write. It never stores a candidate under that candidate's own version.
+func SettleIDs(env remote.Environment, ids []wire.RecordID, options SettleOptions) error {
+	ids = slices.Concat(ids, options.KeyedIDs)
+	var sequences [][]wire.RecordID
+	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(ids), wire.RecordID.Compare)) {
+		if last := len(sequences) - 1; last >= 0 && sequences[last][0].GetFirstRelatedID() == id.GetFirstRelatedID() {
+			sequences[last] = append(sequences[last], id)
+		} else {
+			sequences = append(sequences, []wire.RecordID{id})
+		}
 	}
-	return c
+	var suspensions []*suspension
+	first := startSurvey(env, nil)
+	err := first.runSettlements(sequences, options, func(s *settlement) error {
+		err := s.run()
+		if errors.Is(err, errNeedsSuspension) {
+			suspensions = append(suspensions, &suspension{record: s.record, vouched: s.findHighestVouched(getCopies(s.pages, s.record))})
+		}
+		return err
+	})
+	for batch := range slices.Chunk(suspensions, suspensionBatchSize) {
+		err = errors.Join(err, settleBatch(first, batch, options))
+	}
+	return err
 }
 
-func (c Choice) checkReadErrors(dispute repair.Dispute) error {
-	if len(dispute.UnreadableIDs) > 0 && !c.DiscardsUnreadable {
-		return fmt.Errorf("%w on %s", repair.ErrReadErrors, strings.Join(dispute.UnreadableIDs, ", "))
+// runSettlements calls settle for each ID. The IDs of a sequence
+// may belong to one record, so they take turns, and an error ends the sequence.
+func (s *survey) runSettlements(sequences [][]wire.RecordID, options SettleOptions, settle func(*settlement) error) error {
+	failedIDs, err := s.mergeRevocations()
+	if err != nil && len(failedIDs) == 0 {
+		return err
+	}
+	for _, id := range failedIDs { // It counts as silent, and each record needs a write quorum of the others.
+		delete(s.bootIDs, id)
+		delete(s.lists, id)
+	}
+	s.uploadRevocations()
+	var partitions []uint32
+	for _, sequence := range sequences {
+		partitions = append(partitions, s.clusterMap.GetPartition(sequence[0]))
+	}
+	s.waitForEarlierWrites(partitions)
+	var failures []error
+	settleSequence := func(sequence []wire.RecordID) {
+		for _, id := range sequence {
+			group, err := s.getGroup(s.clusterMap.GetPartition(id))
+			if err == nil {
+				err = settle(&settlement{groupSurvey: group, options: options, record: id})
+			}
+			if errors.Is(err, errNeedsSuspension) {
+				return
+			}
+			if err != nil {
+				failures = append(failures, fmt.Errorf("record %s is not settled: %w", id, err))
+				return
+			}
+		}
+	}
+	downloadErr := err
+	err = task.RunEach(task.NewSemaphore(s.env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
+		settleSequence(sequence)
+		return nil
+	})
+	if len(failures) > 0 {
+		failures = append(failures, downloadErr)
+	}
+	return errors.Join(append(failures, err)...)
+}
+
+// settlement is the settling of one record and its auxiliary registers.
+type settlement struct {
+	*groupSurvey
+	options    SettleOptions
+	record     wire.RecordID
+	pages      []*wire.Reply // cover the record and its auxiliary registers
+	suspension *suspension   // nil until this run has suspended the record
+}
+
+// run returns errNeedsSuspension if the record has to be written.
+func (s *settlement) run() error {
+	if err := s.listRelatedIDs(); err != nil {
+		return err
+	}
+	owner, isIdentified := s.findOwner()
+	if !isIdentified {
+		return s.settleUnidentified()
+	}
+	s.record = owner
+	if err := s.activateUnusedIDs(); err != nil {
+		return err
+	}
+	version, err := s.settleRecord()
+	if err == nil {
+		s.options.ReportVersion(s.record, version)
+	}
+	return err
+}
+
+// settleRecord returns the record to service.
+func (s *settlement) settleRecord() (wire.Version, error) {
+	if !s.clusterMap.UsesBallots() {
+		return s.settleWithRegisters()
+	}
+	registerIDs, err := s.findUndecidedRegisters()
+	if err != nil {
+		return wire.Version{}, err
+	}
+	current, err := s.decideByVote(s.record)
+	version := current.Version
+	switch {
+	case errors.Is(err, scan.ErrUndecided):
+		version, err = s.writeChoice(s.newDispute(s.fetchCandidates(s.record)))
+	case err == nil && (s.wasInterrupted() || len(registerIDs) > 0):
+		version, err = s.rewriteRecord(current)
+	}
+	if err != nil {
+		return version, err
+	}
+	return version, s.fenceFrozenRegisters(registerIDs, version)
+}
+
+// rewriteRecord writes the value of current again, although a vote has decided it. An interrupted
+// run's choice may be on silent members, and a later ballot could otherwise adopt it.
+func (s *settlement) rewriteRecord(current remote.Copy) (wire.Version, error) {
+	dispute := s.newDispute(nil)
+	dispute.Current = current.Version
+	dispute.IsValueKnown = true
+	dispute.KeepsValue = true
+	if !current.Version.IsZero() {
+		dispute.Candidates = []StoredCandidate{s.newVotedCandidate(s.record, current)}
+	}
+	return s.writeChoice(dispute)
+}
+
+func (s *settlement) listRelatedIDs() error {
+	s.pages = s.listPages(s.record.GetFirstRelatedID(), wire.RelatedIDCount, nil)
+	c := getCopies(s.pages, s.record)
+	if memberIDs := s.selectIDs(func(index int) bool { return index < s.GroupSize && c[index] != nil }); len(memberIDs) < s.WriteQuorum {
+		return fmt.Errorf("%w: %d members answered, expected at least %d", scan.ErrNoWriteQuorum, len(memberIDs), s.WriteQuorum)
 	}
 	return nil
 }
 
-func (c Choice) namesVouched(candidate Candidate) bool {
-	return candidate.IsVouched && slices.Contains(c.CandidateIDs, candidate.ID)
-}
-
-// Settlement is the outcome for one record.
-type Settlement struct {
-	RecordID string `json:"record_id"`
-	Key      string `json:"key,omitempty"` // empty if no candidate reveals it
-	// IsDecided means that the record is in service. Version is then empty if it does not exist.
-	IsDecided bool   `json:"decided"`
-	Version   string `json:"version,omitempty"`
-	// IsValueKnown and IsForged have the meaning that they have in repair.Dispute.
-	IsValueKnown  bool        `json:"value_known,omitempty"`
-	IsForged      bool        `json:"forged,omitempty"`
-	Candidates    []Candidate `json:"candidates,omitempty"`
-	SilentIDs     []string    `json:"silent_servers,omitempty"`
-	UnreadableIDs []string    `json:"unreadable_servers,omitempty"`
-
-	hasCurrentVersion bool // the record is in service and not absent
-}
-
-// Candidate is a decrypted repair.Candidate. Its writer and time are claims unless IsVouched.
-type Candidate struct {
-	ID           string   `json:"id"`
-	Version      string   `json:"version"`
-	IsVouched    bool     `json:"vouched"`
-	HolderIDs    []string `json:"holders"`
-	CommitterIDs []string `json:"committed_on"`
-	// IsProposal means that the record is readable and has another version: a conditional write only proposed this one.
-	IsProposal bool `json:"proposal,omitempty"`
-	// Problem says why the candidate cannot be chosen.
-	Problem    string `json:"problem,omitempty"`
-	Writer     string `json:"writer,omitempty"`
-	IsDeleted  bool   `json:"deleted,omitempty"`
-	ValueBytes int    `json:"value_bytes"`
-	Value      []byte `json:"value,omitempty"`
-
-	plaintext     envelope.Plaintext
-	version       wire.Version
-	isFirstFormat bool
-	source        wire.Version // see provenance.GetSourceVersion
-}
-
-// newPlaintext returns what settle writes with version if it chooses c.
-func (c Candidate) newPlaintext(version wire.Version, writer string, isSuspended bool) envelope.Plaintext {
-	plaintext := provenance.Rebind(c.plaintext, c.version, c.isFirstFormat, c.plaintext.Value, version)
-	if plaintext.Writer = writer; isSuspended {
-		plaintext.Provenance = provenance.AppendSourceVersion(plaintext.Provenance, version, c.source)
-	}
-	return plaintext
-}
-
-// Settle runs repair.Settle for ids and keys.
-// It returns the outcome of every record that it could examine, even with an error.
-func Settle(
-	env remote.Environment, publish repair.Publisher, keyring *envelope.Keyring, ids []wire.RecordID, keys []string, choice Choice,
-) ([]*Settlement, error) {
-	settlements := []*Settlement{}
-	byRecord := map[wire.RecordID]*Settlement{}
-	getSettlement := func(record wire.RecordID) *Settlement {
-		if byRecord[record] == nil {
-			byRecord[record] = &Settlement{RecordID: record.String()}
-			settlements = append(settlements, byRecord[record])
+// iterateRelatedCopies iterates over the IDs that may be the record's or its auxiliary registers'.
+func (s *settlement) iterateRelatedCopies(yield func(wire.RecordID, copies) bool) {
+	id := s.record.GetFirstRelatedID()
+	for range wire.RelatedIDCount {
+		if !yield(id, getCopies(s.pages, id)) {
+			return
 		}
-		return byRecord[record]
+		id = scan.GetNextRecordID(id)
 	}
-	var keyedIDs []wire.RecordID
-	for _, key := range keys {
-		id := keyring.GetRecordID(key)
-		keyedIDs, getSettlement(id).Key = append(keyedIDs, id), key
+}
+
+// hasAbstainer reports whether a member whose partition is active lists id as undecided.
+func (s *settlement) hasAbstainer(id wire.RecordID) bool {
+	for index, entry := range getCopies(s.pages, id) {
+		if entry != nil && entry.State != wire.StateActive && s.pages[index].State == wire.StateActive {
+			return true
+		}
 	}
-	err := repair.Settle(env, ids, repair.SettleOptions{
-		Publish:     publish,
-		KeyedIDs:    keyedIDs,
-		GetWallTime: time.Now,
-		NamesRecord: func(id wire.RecordID, version wire.Version, stored []byte) (bool, error) {
-			return checkKey(keyring, id, version, stored)
-		},
-		Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
-			settlement := getSettlement(dispute.Record)
-			settlement.setDispute(keyring, dispute)
-			if err := choice.checkReadErrors(dispute); err != nil {
-				return nil, err
-			}
-			chosen, err := settlement.applyChoice(choice.resolveFor(dispute))
-			if dispute.HasChanged && !slices.ContainsFunc(settlement.Candidates, choice.namesVouched) {
-				return nil, errChanged
-			}
-			if err != nil || version.IsZero() {
-				return nil, err
-			}
-			clusterMap := env.Store().Map()
-			plaintext := chosen.newPlaintext(version, choice.Writer, clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record)))
-			_, stored, err := keyring.SealVersion(clusterMap.ValueKeyID, dispute.Record, version, plaintext)
-			return stored, err
-		},
-		ReportVersion: func(record wire.RecordID, version wire.Version) {
-			settlement := getSettlement(record)
-			settlement.IsDecided, settlement.Version = true, formatVersion(version)
-		},
+	return false
+}
+
+// decideByVote activates id, and returns its version and value, if a read or the listings exclude every higher one.
+// Otherwise it returns ErrUndecided.
+func (s *settlement) decideByVote(id wire.RecordID) (remote.Copy, error) {
+	result, readErr := s.readFromActiveSources(id)
+	if err := s.listRelatedIDs(); err != nil {
+		return remote.Copy{}, err
+	}
+	c := getCopies(s.pages, id)
+	vouched := s.findHighestVouched(c)
+	if readErr != nil && s.judgeVersion(c, vouched) != VerdictCurrent {
+		return remote.Copy{}, scan.ErrUndecided
+	}
+	decided := remote.NewCopy(result)
+	needsBallot := s.clusterMap.UsesBallots() && !s.isKnownStable(c, vouched)
+	// The read may have missed replies that the listings have. A write in flight is left to its writer.
+	if decided.Version.Less(vouched) && (readErr != nil || !needsBallot) {
+		if fetched, isFound := s.fetchCopy(c, id, vouched); isFound {
+			decided = fetched
+		} else if readErr != nil {
+			return remote.Copy{}, scan.ErrUndecided
+		}
+	}
+	if readErr != nil && needsBallot {
+		var err error
+		if decided, err = s.chooseInNewBallot(id, decided, s.getSourceRule().ExcludesHigherVersions); err != nil {
+			return remote.Copy{}, errors.Join(scan.ErrUndecided, err)
+		}
+	}
+	return decided, s.storeAndActivate(id, decided)
+}
+
+// readFromActiveSources returns ErrUndecided if s.pages show that the active members cannot decide id.
+// The read itself cannot tell that of a suspended record, for which every member answers as recovering.
+func (s *settlement) readFromActiveSources(id wire.RecordID) (register.ReadResult, error) {
+	if verdict.IsUndecidable(id, s.pages[:s.GroupSize], getCopies(s.pages, id)[:s.GroupSize], s.getSourceRule()) {
+		return register.ReadResult{}, scan.ErrUndecided
+	}
+	catchUp := scan.NewCatchUpRule(s.clusterMap, s.partition, verdict.NoMember)
+	_, catchUp.RecoveringSources = s.clusterMap.Recovery.FindSuspension(id)
+	return s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, remote.CallTimeout)
+}
+
+// storeAndActivate commits decided, and then lets the members that hold it answer for id.
+// With ballots, decided must be stable.
+func (s *settlement) storeAndActivate(id wire.RecordID, decided remote.Copy) (err error) {
+	c := getCopies(s.pages, id)
+	version := decided.Version
+	var holders quorum.Set
+	if s.clusterMap.UsesBallots() {
+		holders = s.installOnGroup(c, id, decided)
+	} else if holders, err = s.storeOnGroup(c, id, decided); err != nil {
+		return err
+	}
+	failedIDs := s.activate(s.servers[:s.GroupSize], func(member int) *wire.ControlRequest {
+		if !holders.Contains(member) || c[member].State == wire.StateActive || c.mayHaveDroppedVersion(member, version) {
+			return nil
+		}
+		return &wire.ControlRequest{Decided: []wire.RecordID{id}}
 	})
-	slices.SortFunc(settlements, func(a, b *Settlement) int { return cmp.Compare(a.RecordID, b.RecordID) })
-	return settlements, err
+	// Once a write quorum is active, the repair agents decide the record on the other members.
+	if activeCount := holders.Len() - len(failedIDs); activeCount < s.WriteQuorum {
+		return fmt.Errorf("%w: %d members are active with version %s, expected at least %d", scan.ErrNoWriteQuorum, activeCount, version, s.WriteQuorum)
+	}
+	return s.env.Err()
 }
 
-func getCandidateID(version wire.Version) string {
-	return hex.EncodeToString(version.Digest[:candidateIDBytes])
-}
-
-func formatVersion(version wire.Version) string {
-	if version.ETag().IsZero() {
-		return ""
-	}
-	return version.String()
-}
-
-func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Dispute) {
-	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged && len(dispute.UnreadableIDs) == 0
-	s.hasCurrentVersion = dispute.IsValueKnown && !dispute.Current.ETag().IsZero()
-	s.SilentIDs, s.UnreadableIDs, s.Candidates = dispute.SilentIDs, dispute.UnreadableIDs, []Candidate{}
-	for _, found := range dispute.Candidates {
-		candidate := Candidate{
-			ID: getCandidateID(found.Version), Version: found.Version.String(),
-			IsVouched: found.IsVouched, HolderIDs: found.HolderIDs, CommitterIDs: found.CommitterIDs,
-			IsProposal: dispute.IsValueKnown && found.Version != dispute.Current,
-		}
-		found.Version = found.Version.ETag()
-		if plaintext, err := openValue(keyring, dispute.Record, found.Version, found.Value); err != nil {
-			candidate.Problem = err.Error()
-		} else {
-			s.Key, candidate.plaintext = cmp.Or(s.Key, plaintext.Key), plaintext
-			candidate.source = provenance.GetSourceVersion(plaintext, found.Version)
-			candidate.version, candidate.isFirstFormat = found.Version, envelope.IsFirstFormat(found.Value)
-			candidate.Writer, candidate.IsDeleted = plaintext.Writer, plaintext.Deleted
-			candidate.Value, candidate.ValueBytes = plaintext.Value, len(plaintext.Value)
-		}
-		s.Candidates = append(s.Candidates, candidate)
-	}
-}
-
-// openValue decrypts stored, and verifies that the key inside it belongs to record.
-func openValue(keyring *envelope.Keyring, record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
-	if conditional.IsAuxiliary(version) {
-		return envelope.Plaintext{}, errors.New("it is the state of a conditional write, and no value")
-	}
-	if version.IsZero() {
-		return envelope.Plaintext{}, errors.New("it says that the record does not exist, which --delete chooses")
-	}
-	if stored == nil {
-		return envelope.Plaintext{}, errors.New("no holder supplied the value")
-	}
-	plaintext, err := keyring.Open(record, version, stored)
-	if isKeylessTombstone := plaintext.Deleted && plaintext.Key == ""; err == nil && !isKeylessTombstone && keyring.GetRecordID(plaintext.Key) != record {
-		return envelope.Plaintext{}, errOtherKey
-	}
-	return plaintext, err
-}
-
-// checkKey is repair.SettleOptions.NamesRecord.
-func checkKey(keyring *envelope.Keyring, id wire.RecordID, version wire.Version, stored []byte) (bool, error) {
-	plaintext, err := openValue(keyring, id, version, stored)
-	switch {
-	case errors.Is(err, envelope.ErrInvalid), errors.Is(err, errOtherKey):
-		return false, nil
-	case err == nil && plaintext.Key == "":
-		return false, errNoKey
-	}
-	return err == nil, err
-}
-
-func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
-	chosen := slices.DeleteFunc(slices.Clone(s.Candidates), func(c Candidate) bool {
-		return c.Problem != "" || !slices.Contains(choice.CandidateIDs, c.ID)
-	})
-	// Several ballots may have stored one value. Encryption binds it to its ETag, so these candidates are equal.
-	chosen = slices.CompactFunc(chosen, func(a, b Candidate) bool { return a.ID == b.ID })
-	switch {
-	case choice.IsDeletion && s.hasCurrentVersion && slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched }):
-		// The last candidate is the current version or, if that is not offered, the vouched proposal.
-		return Candidate{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
-			s.Candidates[len(s.Candidates)-1].ID)
-	case choice.IsDeletion:
-		return Candidate{plaintext: envelope.Plaintext{Key: s.Key, Deleted: true}}, nil
-	case len(choice.CandidateIDs) == 0:
-		return Candidate{}, errNoChoice
-	case len(chosen) != 1:
-		return Candidate{}, fmt.Errorf("--choose names %d of its valid candidates, expected 1", len(chosen))
-	}
-	return chosen[0], nil
-}
-
-// RemoveValues deletes the decrypted values.
-func (s *Settlement) RemoveValues() {
-	for index := range s.Candidates {
-		s.Candidates[index].Value = nil
-	}
+func (s *settlement) newVotedCandidate(id wire.RecordID, result remote.Copy) StoredCandidate {
+	candidate := s.newCandidate(id, result.Version)
+	candidate.Value = result.Value
+	candidate.table = result.Table
+	candidate.IsVouched = true
+	candidate.isStable = true
+	return candidate
 }

@@ -3,8 +3,6 @@ package recovery
 import (
 	"fmt"
 	"strings"
-
-	"pickett.example/maskstore/internal/repair"
 )
 
 // Keys, writers and values are quoted, because a forger chooses them and a terminal would interpret them.
@@ -81,7 +79,7 @@ func (r Record) String() string {
 }
 
 // FormatSummary describes the result of a recovery, and names the administrator's next steps.
-func FormatSummary(summary repair.RecoverySummary, isDryRun bool) string {
+func FormatSummary(summary Summary, isDryRun bool) string {
 	if summary.RecoveredPartitionCount+summary.FailedPartitionCount+summary.SuspendedPartitionCount == 0 {
 		return "Every partition is in service. There is nothing to recover."
 	}

@@ -14,7 +14,7 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/detection"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -27,7 +27,7 @@ type Options struct {
 	Coordinator *coordinator.Coordinator
 	Identity    pki.Identity // the caller's, for the expiry warning
 	Agents      []cluster.Server
-	FetchReport func(ctx context.Context, agent cluster.Server) (repair.Report, error)
+	FetchReport func(ctx context.Context, agent cluster.Server) (agent.Report, error)
 	Timeout     time.Duration // for each server and agent
 }
 
@@ -55,7 +55,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	for index, server := range clusterMap.Servers {
 		asking.Go(func() { servers[index] = askServer(ctx, options.Coordinator, server) })
 	}
-	agents, findings := make([]Agent, len(options.Agents)), make([]repair.Report, len(options.Agents))
+	agents, findings := make([]Agent, len(options.Agents)), make([]agent.Report, len(options.Agents))
 	for index, agent := range options.Agents {
 		asking.Go(func() {
 			agents[index] = Agent{ID: agent.ID, Site: agent.Site, Address: agent.Address, Reachable: true}
@@ -66,7 +66,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 		})
 	}
 	asking.Wait()
-	accused := repair.Report{Suspects: findAccusedServers(servers, clusterMap.Faults)}
+	accused := agent.Report{Suspects: findAccusedServers(servers, clusterMap.Faults)}
 	report := newReport(clusterMap, servers, mergeFindings(append(findings, accused)))
 	for index, found := range findings {
 		agents[index].Release = found.Release
@@ -80,7 +80,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	return report
 }
 
-func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report) *Report {
+func newReport(clusterMap *cluster.Map, servers []Server, findings agent.Report) *Report {
 	hasForkedMap := func(server Server) bool { return server.hasForkedMap }
 	report := &Report{
 		ClusterID:          clusterMap.ClusterID,
@@ -195,8 +195,8 @@ func classifyServer(reply *wire.Reply, expectedMap wire.MapID) (state, detail st
 
 // mergeFindings lists each server and record once, as the first agent that names it reported it.
 // It adds up the backlogs, because each agent reports that of its own partitions.
-func mergeFindings(findings []repair.Report) repair.Report {
-	merged := repair.Report{Suspects: []detection.Suspect{}, Lagging: []detection.LaggingServer{}, Undecided: []repair.UndecidedRecord{}}
+func mergeFindings(findings []agent.Report) agent.Report {
+	merged := agent.Report{Suspects: []detection.Suspect{}, Lagging: []detection.LaggingServer{}, Undecided: []agent.UndecidedRecord{}}
 	merged.Backlog = map[string]int{}
 	for _, found := range findings {
 		for serverID, count := range found.Backlog {
@@ -204,7 +204,7 @@ func mergeFindings(findings []repair.Report) repair.Report {
 		}
 		merged.Suspects = appendMissing(merged.Suspects, found.Suspects, func(s detection.Suspect) string { return s.ID })
 		merged.Lagging = appendMissing(merged.Lagging, found.Lagging, func(s detection.LaggingServer) string { return s.ID })
-		merged.Undecided = appendMissing(merged.Undecided, found.Undecided, func(r repair.UndecidedRecord) string { return r.Record })
+		merged.Undecided = appendMissing(merged.Undecided, found.Undecided, func(r agent.UndecidedRecord) string { return r.Record })
 	}
 	return merged
 }

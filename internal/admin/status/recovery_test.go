@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func requireFinding(t *testing.T, report *Report, expectedError, expectedLine string) {
@@ -22,11 +22,11 @@ func TestSuspendedRecordFailsTheStatus(t *testing.T) {
 	healthy, record := newTestReport(t, nil), wire.RecordID{7}
 	suspended := *healthy.clusterMap
 	suspended.Recovery.SetRecord(cluster.RecordGeneration{Record: record, Generation: 1, IsSuspended: true})
-	requireFinding(t, newReport(&suspended, healthy.Servers, repair.Report{}), "1 records are suspended", record.String())
+	requireFinding(t, newReport(&suspended, healthy.Servers, agent.Report{}), "1 records are suspended", record.String())
 }
 
 func TestUndecidedCountIncludesUnlistedRecords(t *testing.T) {
 	report := newTestReport(t, nil)
-	report.Undecided, report.Servers[3].UndecidedCount = make([]repair.UndecidedRecord, wire.MaxListEntryCount), 6000
+	report.Undecided, report.Servers[3].UndecidedCount = make([]agent.UndecidedRecord, wire.MaxListEntryCount), 6000
 	requireFinding(t, report, "at least 6000 records are undecided", "at least 6000 undecided records; --json lists 4096,")
 }

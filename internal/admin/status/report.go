@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/admin/domainloss"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // The states of a server.
@@ -42,7 +42,7 @@ type Report struct {
 	Servers      []Server `json:"servers"` // parallel to the map's servers
 	RepairAgents []Agent  `json:"repair_agents"`
 	// Report merges the findings of the agents that answered.
-	repair.Report
+	agent.Report
 	ExpiringCertificates []Certificate `json:"expiring_certificates"`
 
 	Tolerance

@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/detection"
 )
 
@@ -26,7 +26,7 @@ func newTestReport(t *testing.T, unreachableIndexes []int, suspectIDs ...string)
 	for _, index := range unreachableIndexes {
 		servers[index].State = StateUnreachable
 	}
-	var findings repair.Report
+	var findings agent.Report
 	for _, id := range suspectIDs {
 		findings.Suspects = append(findings.Suspects, detection.Suspect{ID: id})
 	}
@@ -116,7 +116,7 @@ func TestErrorWithEveryServerActive(t *testing.T) {
 		t.Errorf("error with one suspect is %v, expected nil", err)
 	}
 	undecided, withoutAgent := newTestReport(t, nil), newTestReport(t, nil)
-	undecided.Undecided, withoutAgent.RepairAgents = []repair.UndecidedRecord{{Record: "00"}}, nil
+	undecided.Undecided, withoutAgent.RepairAgents = []agent.UndecidedRecord{{Record: "00"}}, nil
 	for expectedText, report := range map[string]*Report{
 		"maskstore settle": undecided, "no repair agent": withoutAgent, "lack a write quorum": newTestReport(t, nil, "s0", "s2", "s4"),
 	} {
@@ -160,7 +160,7 @@ func TestExpiringCertificates(t *testing.T) {
 }
 
 func TestFindingsOfAllAgentsAreMerged(t *testing.T) {
-	merged := mergeFindings([]repair.Report{{Suspects: []detection.Suspect{{ID: "a"}}}, {}, {Suspects: []detection.Suspect{{ID: "a"}, {ID: "b"}}}})
+	merged := mergeFindings([]agent.Report{{Suspects: []detection.Suspect{{ID: "a"}}}, {}, {Suspects: []detection.Suspect{{ID: "a"}, {ID: "b"}}}})
 	if expected := []detection.Suspect{{ID: "a"}, {ID: "b"}}; !slices.Equal(merged.Suspects, expected) {
 		t.Errorf("suspects are %v, expected %v", merged.Suspects, expected)
 	}
@@ -237,7 +237,7 @@ func TestOneAgentMustReachAServerAndItsSources(t *testing.T) {
 
 func TestBacklogAddsUpTheAgentsShares(t *testing.T) {
 	report := newTestReport(t, nil)
-	report.Report = mergeFindings([]repair.Report{
+	report.Report = mergeFindings([]agent.Report{
 		{Backlog: map[string]int{"s0": 700, "s1": 3}},
 		{Backlog: map[string]int{"s0": 500}},
 	})

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/admin/status"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
@@ -101,7 +101,7 @@ func fetchRevision(ctx context.Context, config *tls.Config, server cluster.Serve
 // this call has signed it. It may be interrupted and repeated at any time. The caller has run CheckCluster.
 func ActivateBallots(env remote.Environment, signingKey ed25519.PrivateKey, now time.Time) (isNew bool, err error) {
 	if !env.Store().Map().UsesBallots() {
-		repair.SetInitialFloors(env)
+		recovery.SetInitialFloors(env)
 	}
 	return publishOnce(env, signingKey, func(next *cluster.Map) error {
 		if next.UsesBallots() {

@@ -3,7 +3,7 @@ package mutation
 // These mutations break the removal of abandoned writes.
 func init() {
 	const (
-		agentFile  = "internal/repair/abandoned.go"
+		agentFile  = "internal/repair/agent/abandoned.go"
 		serverFile = "internal/protocol/replica/removal.go"
 	)
 	addMutations([]Mutation{
@@ -29,16 +29,16 @@ func init() {
 		},
 		{
 			Name: "removal-skips-the-wait", File: agentFile,
-			Old: "task.Sleep(a.env, catchUpDelay)", New: "",
+			Old: "task.Sleep(a.env, scan.CatchUpDelay)", New: "",
 			Test: "TestSlowWriterCountsNoMarkedCopy",
 		},
 		{
 			Name: "removal-skips-the-second-vote", File: agentFile,
-			Old: "page, err := scan.readPage()", New: "page, err := &comparison{excluded: []excludedVersions{r.excludedVersions}}, error(nil)",
+			Old: "page, err := pager.ReadPage()", New: "page, err := &verdict.Comparison{Excluded: []verdict.ExcludedVersions{r.ExcludedVersions}}, error(nil)",
 			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved",
 		},
 		{
-			Name: "removal-exclusions", File: agentFile,
+			Name: "removal-exclusions", File: "internal/repair/verdict/exclusion.go",
 			Old: "entries) >= exclusionCount", New: "entries) >= exclusionCount-1",
 			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved",
 		},

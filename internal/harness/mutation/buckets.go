@@ -4,11 +4,11 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "bucket-sources", File: "internal/repair/buckets.go",
-			Old: "s.rule.isEnough(equal)", New: "equal.activeCount+equal.recoveringCount >= s.rule.Exclusion",
+			Name: "bucket-sources", File: "internal/repair/scan/buckets.go",
+			Old: "s.Rule.IsEnough(equal)", New: "equal.ActiveCount+equal.RecoveringCount >= s.Rule.Exclusion",
 		},
 		{
-			Name: "undecided-bucket-is-skipped", File: "internal/repair/buckets.go",
+			Name: "undecided-bucket-is-skipped", File: "internal/repair/scan/buckets.go",
 			Old: "own.UndecidedCount == 0 && ", New: "", BreaksProgress: true,
 		},
 	})

@@ -21,7 +21,7 @@ func init() {
 			Test: "TestBatchRetainsRequestsThatHaveCopies", NeedsSchedule: true,
 		},
 	})
-	addBallotMutations("internal/repair", []Mutation{{
+	addBallotMutations("internal/admin/recovery", []Mutation{{
 		Name: "settle-forgets-evicted-requests", File: "settle_table.go",
 		Old: "decoded.Evicted.ListEntries()", New: "decoded.Evicted.ListEntries()[:0]",
 		Test: "TestEvictedRequestKeepsItsOutcome", TestPackage: simulationPackage, NeedsSchedule: true,

@@ -4,13 +4,13 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "catch-up-active-sources", File: "internal/repair/sources.go",
-			Old: "HasEnoughSources(t.activeCount, t.recoveringCount)", New: "HasEnoughSources(t.activeCount+1, t.recoveringCount-1)",
+			Name: "catch-up-active-sources", File: "internal/repair/verdict/sources.go",
+			Old: "HasEnoughSources(t.ActiveCount, t.RecoveringCount)", New: "HasEnoughSources(t.ActiveCount+1, t.RecoveringCount-1)",
 			Test: "TestRestoredServerIsNotTheFifthSourceOfAWipedOne",
 		},
 		{
-			Name: "catch-up-recovering-sources", File: "internal/repair/sources.go",
-			Old: "return r.HasEnoughSources(t.activeCount, t.recoveringCount)", New: "return r.HasEnoughSources(t.activeCount+t.recoveringCount, 0)",
+			Name: "catch-up-recovering-sources", File: "internal/repair/verdict/sources.go",
+			Old: "return r.HasEnoughSources(t.ActiveCount, t.RecoveringCount)", New: "return r.HasEnoughSources(t.ActiveCount+t.RecoveringCount, 0)",
 			Test: "TestRestoredServerIsNotItsOwnFifthSource",
 		},
 		{

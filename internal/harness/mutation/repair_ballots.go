@@ -39,27 +39,27 @@ var repairBallotMutations = []Mutation{
 		Old: "if lacksFloors[partition] {", New: "if lacksFloors[partition] && false {",
 	},
 	{
-		Name: "recover-keeps-terms", File: "repair/survey_floors.go", Test: "TestRecoverReplacesLostTermsWithoutASuspension",
+		Name: "recover-keeps-terms", File: "admin/recovery/survey_floors.go", Test: "TestRecoverReplacesLostTermsWithoutASuspension",
 		Old: "if next.UsesBallots() {", New: "if false {",
 	},
 	{
-		Name: "catch-up-adopts-nothing", File: "repair/catchup_pass.go", Test: "TestCatchUpKeepsAnAcknowledgedEditThatSeveralOldDisksExclude",
+		Name: "catch-up-adopts-nothing", File: "repair/agent/catchup_pass.go", Test: "TestCatchUpKeepsAnAcknowledgedEditThatSeveralOldDisksExclude",
 		Old: "} else if rule.RecoveringSources &&", New: "} else if false &&",
 	},
 	{
-		Name: "recover-installs-unstable-version", File: "repair/recover_partition.go", Test: "TestRecoverAdoptsAnExcludedVersionInANewBallot",
+		Name: "recover-installs-unstable-version", File: "admin/recovery/recover_partition.go", Test: "TestRecoverAdoptsAnExcludedVersionInANewBallot",
 		Old: "!p.isKnownStable(c, selected.Version) || ", New: "",
 	},
 	{
-		Name: "adoption-ignores-higher-versions", File: "repair/adoption.go", Test: "TestRecoverAdoptsNoVersionThatAnEditHasReplacedSinceItsListing",
-		Old: "case !a.rule(pages, version):", New: "case false:",
+		Name: "adoption-ignores-higher-versions", File: "repair/scan/adoption.go", Test: "TestRecoverAdoptsNoVersionThatAnEditHasReplacedSinceItsListing",
+		Old: "case !a.Rule(pages, version):", New: "case false:",
 	},
 	{
-		Name: "settle-forgets-requests", File: "repair/settle_choice.go", Test: "TestRequestRepeatedAfterSettleTakesEffectAtMostOnce",
+		Name: "settle-forgets-requests", File: "admin/recovery/settle_choice.go", Test: "TestRequestRepeatedAfterSettleTakesEffectAtMostOnce",
 		Old: "buildSettledTable(candidates,", New: "buildSettledTable(nil,",
 	},
 	{
-		Name: "settle-lowers-the-etag", File: "repair/adoption_rules.go", Test: "TestConcurrentSettlementsKeepTheOrderOfETags",
+		Name: "settle-lowers-the-etag", File: "admin/recovery/survey_ballots.go", Test: "TestConcurrentSettlementsKeepTheOrderOfETags",
 		Old: "(isHigher) < g.Vouch", New: "(isHigher) <= g.GroupSize",
 	},
 	{
@@ -89,7 +89,7 @@ var repairBallotMutations = []Mutation{
 		Old: "= restored.Requests", New: "= nil",
 	},
 	{
-		Name: "restore-outranks-returned-disks", File: "repair/survey_sources.go", Test: "TestRepairScriptsPassWithBallots",
+		Name: "restore-outranks-returned-disks", File: "admin/recovery/survey_sources.go", Test: "TestRepairScriptsPassWithBallots",
 		Old: "cluster.GetTermEpoch(version.RecordBallot.Term) > g.earlier.ResumedEpoch", New: "cluster.GetTermEpoch(0) > 0",
 	},
 }

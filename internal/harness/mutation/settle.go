@@ -4,18 +4,18 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "settle-ignores-the-owner", File: "internal/repair/settle.go",
+			Name: "settle-ignores-the-owner", File: "internal/admin/recovery/settle.go",
 			Old: "s.record = owner", New: "_ = owner",
 			Test: "TestSettleOfAForgeryLeavesTheRecordAlone",
 		},
 		{
-			Name: "recover-trusts-b-servers", File: "internal/repair/survey.go",
+			Name: "recover-trusts-b-servers", File: "internal/admin/recovery/survey.go",
 			Old: "Thresholds: s.clusterMap.Thresholds(),", New: "Thresholds: func() quorum.Thresholds { t := s.clusterMap.Thresholds(); t.Vouch--; return t }(),",
 			Test: "TestRecoverStoresNoForgery",
 		},
 		{
-			Name: "recover-drops-an-unvouched-version", File: "internal/repair/survey.go",
-			Old: "verdict = VerdictUndecided", New: "verdict = VerdictMayBeStale",
+			Name: "recover-drops-an-unvouched-version", File: "internal/admin/recovery/survey.go",
+			Old: "result = VerdictUndecided", New: "result = VerdictMayBeStale",
 			Test: "TestRecoverKeepsAWriteThatOneSurvivorHolds",
 		},
 	})

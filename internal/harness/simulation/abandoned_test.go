@@ -9,11 +9,11 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func (s *script) startRemovingAgent() *host {
-	return s.startAgent(repair.Options{AntiEntropyInterval: 500 * time.Millisecond, AbandonedWriteAge: time.Millisecond})
+	return s.startAgent(agent.Options{AntiEntropyInterval: 500 * time.Millisecond, AbandonedWriteAge: time.Millisecond})
 }
 
 // countPending sums the pending versions of r on the correct ones of servers.

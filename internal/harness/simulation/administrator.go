@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/task"
+	"pickett.example/maskstore/internal/repair/verdict"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -44,15 +45,15 @@ func (s *simulation) startCommand(run func(admin *host) error) *command {
 }
 
 // runRecover runs the command once. The simulated administrator has no backup.
-func (h *host) runRecover(options repair.RecoverOptions) (repair.RecoverySummary, error) {
+func (h *host) runRecover(options recovery.RecoverOptions) (recovery.Summary, error) {
 	options.Publish, options.AcceptsDataLoss = membership.NewPublisher(h, signingKey), true
 	for _, id := range options.IgnoredIDs {
 		h.sim.serversByID[id].wasIgnored = true
 	}
 	h.sim.counts[CountRepeatedRecoveries] += min(h.store.Map().Recovery.CountSuspendedPartitions(), 1)
 	observer := &listingObserver{host: h}
-	summary, err := repair.Recover(observer, options)
-	if errors.Is(err, repair.ErrUncheckedSurvivors) && (observer.recovering == 0 || (observer.active|observer.recovering).Len() <= h.sim.thresholds.Exclusion) {
+	summary, err := recovery.Recover(observer, options)
+	if errors.Is(err, recovery.ErrUncheckedSurvivors) && (observer.recovering == 0 || (observer.active|observer.recovering).Len() <= h.sim.thresholds.Exclusion) {
 		h.sim.reportViolation(ViolationFailure, "recover leaves a group to the agents, although only servers %b are active and %b recovering", observer.active, observer.recovering)
 	}
 	return summary, err
@@ -88,13 +89,13 @@ func (s *simulation) resumePartitions() {
 		return
 	}
 	c := s.startCommand(func(admin *host) error {
-		return repair.ResumePartitions(s.adminStore.Map(), membership.NewPublisher(admin, signingKey))
+		return recovery.ResumePartitions(s.adminStore.Map(), membership.NewPublisher(admin, signingKey))
 	})
 	s.runUntil(interventionDelay, func() bool { return c.isDone })
 }
 
-func newRecoverOptions(pageSize int) repair.RecoverOptions {
-	return repair.RecoverOptions{PageSize: pageSize, ReportRecord: func(repair.RecoveredRecord) error { return nil }}
+func newRecoverOptions(pageSize int) recovery.RecoverOptions {
+	return recovery.RecoverOptions{PageSize: pageSize, ReportRecord: func(recovery.RecoveredRecord) error { return nil }}
 }
 
 // startRecover repeats recover until it succeeds, and follows the advice in its errors: it gives
@@ -114,7 +115,7 @@ func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 			}
 			admin.acceptsLostWrites = true
 			s.forgetLostWrites()
-			var summary repair.RecoverySummary
+			var summary recovery.Summary
 			if summary, err = admin.runRecover(options); err == nil || admin.err != nil {
 				break
 			}
@@ -125,18 +126,18 @@ func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 				}
 			}
 			failedIDs = append(failedIDs, summary.FailedIDs...)
-			if errors.Is(err, repair.ErrUncheckedSurvivors) && !hasWaitedForAgents {
+			if errors.Is(err, recovery.ErrUncheckedSurvivors) && !hasWaitedForAgents {
 				hasWaitedForAgents = true
 				task.Sleep(admin, interventionDelay)
 				continue
 			}
-			if errors.Is(err, repair.ErrReadErrors) {
+			if errors.Is(err, recovery.ErrReadErrors) {
 				if !slices.ContainsFunc(s.servers, func(server *server) bool { return server.isByzantine || server.hasDiskFault }) {
 					s.reportViolation(ViolationFailure, "recover reports read errors, although no disk had a fault: %v", err)
 				}
 				options.DiscardsUnreadable = true
 			}
-			options.AllowsMissingRecords = options.AllowsMissingRecords || errors.Is(err, repair.ErrTooFewSurvivors) || errors.Is(err, repair.ErrUncheckedSurvivors)
+			options.AllowsMissingRecords = options.AllowsMissingRecords || errors.Is(err, recovery.ErrTooFewSurvivors) || errors.Is(err, recovery.ErrUncheckedSurvivors)
 		}
 		return err
 	})
@@ -166,7 +167,7 @@ func (s *server) hasUnreadCopies() bool {
 			continue
 		}
 		summary := &reply.Control.Summaries[0]
-		if repair.IsIncomplete(summary) && summary.RecordCount > 0 && (slices.Contains(members, partition) || repair.IsUnreadFormerCopy(summary)) {
+		if verdict.IsIncomplete(summary) && summary.RecordCount > 0 && (slices.Contains(members, partition) || recovery.IsUnreadFormerCopy(summary)) {
 			return true
 		}
 	}

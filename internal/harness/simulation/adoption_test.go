@@ -7,7 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func (p *pausableCall) requireConflict() {
@@ -94,7 +94,7 @@ func TestAntiEntropyRemovesAnExcludedWriteThatMoreThanBMembersHold(t *testing.T)
 	s := newWriteScript(t, BallotsFromStart)
 	stable := s.runUpdate()
 	s.updatePartially(s.holders[:3]...)
-	s.startAgent(repair.Options{AntiEntropyInterval: time.Second, AbandonedWriteAge: time.Second})
+	s.startAgent(agent.Options{AntiEntropyInterval: time.Second, AbandonedWriteAge: time.Second})
 	s.waitUntilNoneIsPending(s.record)
 	s.requireETag(stable)
 }

@@ -10,7 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 var dividedAgentCount = flag.Int("agents", 4, "the agents of TestAgentsDivideARefill")
@@ -32,7 +32,7 @@ func newAgentsScript(t *testing.T, agentCount int) *script {
 	s.segmentBytes = 1 << 20
 	s.applySettings()
 	for range agentCount {
-		s.startAgent(repair.Options{Positions: positionTable{}})
+		s.startAgent(agent.Options{Positions: positionTable{}})
 	}
 	s.waitUntil("all servers are active", s.areAllServersActive)
 	s.runFor(rosterDelay)
@@ -116,7 +116,7 @@ func TestAgentsTakeOverARefill(t *testing.T) {
 		"paused":  func(_ *script, h *host) { h.pause(time.Hour, false) },
 		"restarted": func(s *script, h *host) {
 			h.stop()
-			s.startAgent(repair.Options{Positions: positionTable{}})
+			s.startAgent(agent.Options{Positions: positionTable{}})
 		},
 		"cut off from the target": func(s *script, h *host) {
 			s.interruptLink(dropMessage, link{from: h, to: s.holders[:1]})
@@ -217,7 +217,7 @@ func TestAgentDetectsOldDisksInOtherAgentsPartitions(t *testing.T) {
 		server.restoreLastSnapshot()
 	}
 	for range 7 {
-		s.startAgent(repair.Options{Positions: positionTable{}})
+		s.startAgent(agent.Options{Positions: positionTable{}})
 	}
 	s.runFor(observationTime)
 	s.requireAgentCount(8, s.agents...)

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // runCopy sends one copy of request from a new client, and requires its error.
@@ -53,7 +53,7 @@ func TestEditPausedAcrossALossyRecoveryReplacesNoLaterEdit(t *testing.T) {
 }
 
 func TestRequestRepeatedAfterSettleTakesEffectAtMostOnce(t *testing.T) {
-	for name, choose := range map[string]func(repair.Dispute) []byte{"stable": chooseLowest, "interrupted": chooseHighest} {
+	for name, choose := range map[string]func(recovery.Dispute) []byte{"stable": chooseLowest, "interrupted": chooseHighest} {
 		t.Run(name, func(t *testing.T) {
 			s := newWriteScript(t, BallotsFromStart)
 			acknowledged, interrupted := s.newRepetition(s.record, false), s.newRepetition(s.record, false)

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func TestTargetsThatShareAScanEachGetTheirOwnPendingWrite(t *testing.T) {
@@ -27,7 +27,7 @@ func TestTargetsThatShareAScanEachGetTheirOwnPendingWrite(t *testing.T) {
 		target.crash(false)
 		target.start()
 	}
-	s.startAgent(repair.Options{PageSize: 2, AntiEntropyInterval: time.Hour})
+	s.startAgent(agent.Options{PageSize: 2, AntiEntropyInterval: time.Hour})
 	earlyCopies := s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindList}})
 	s.runFor(quorum.AckWindow)
 	s.removeRule(earlyCopies)

@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 var costPartitionCount = flag.Int("cost-partitions", 8, "the partitions of TestCatchUpCostsInProportionToWhatDiffers, a power of two")
@@ -67,7 +67,7 @@ func TestCatchUpCostsInProportionToWhatDiffers(t *testing.T) {
 				}
 			}
 			s.restartAllServers()
-			s.startAgent(repair.Options{AntiEntropyInterval: time.Hour})
+			s.startAgent(agent.Options{AntiEntropyInterval: time.Hour})
 			s.waitUntil("all servers are active", s.areAllServersActive)
 			t.Logf("%d requests and %d reply bytes for each differing record", requestCount/len(s.records), replyBytes/len(s.records))
 

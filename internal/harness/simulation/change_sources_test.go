@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func TestChangeActivatesNoMemberFromUncheckedDisks(t *testing.T) {
@@ -18,7 +18,7 @@ func TestChangeActivatesNoMemberFromUncheckedDisks(t *testing.T) {
 			restoreSnapshots(s.servers[4:10]...)
 			var supplied []cluster.Server
 			s.requireSuccess(s.startCommand(func(admin *host) error {
-				supplied, _ = repair.CatchUpServers(admin, []cluster.Server{s.servers[index].Server})
+				supplied, _ = agent.CatchUpServers(admin, []cluster.Server{s.servers[index].Server})
 				return nil
 			}))
 			s.require(!s.isServing(s.servers[index])(), "the member answers clients")
@@ -39,7 +39,7 @@ func TestChangeDecidesNoRecordWithUncheckedDisks(t *testing.T) {
 	wipeDisks(wiped)
 	var supplied []cluster.Server
 	s.requireSuccess(s.startCommand(func(admin *host) error {
-		supplied, _ = repair.CatchUpServers(admin, []cluster.Server{wiped.Server})
+		supplied, _ = agent.CatchUpServers(admin, []cluster.Server{wiped.Server})
 		return nil
 	}))
 	s.require(len(supplied) == 0, "the change has decided a record of which only one active member has the latest version")

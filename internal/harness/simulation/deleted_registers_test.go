@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/admin/upgrade"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 func (s *script) deleteRegisters() {
@@ -35,7 +35,7 @@ func TestSettleOfAnUndecidedFrozenRegisterKeepsTheValue(t *testing.T) {
 	edit, id := s.runUpdate(), s.getRelatedID(3)
 	s.agents[0].stop()
 	s.forgeUndecidedIDs(1, wire.Ballot{}, id)
-	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 		s.require(dispute.KeepsValue && dispute.Current.ETag() == edit, "settle offers %+v, expected to keep %v", dispute, edit)
 		return chooseLowest(dispute)
 	}, id))

@@ -3,9 +3,9 @@ package simulation
 import (
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // In these scripts, a second recovery makes the members without data abstain on a record that only returned disks have.
@@ -48,10 +48,10 @@ func TestMembersThatRefuseADisputeDecideNothing(t *testing.T) {
 	refusing := s.servers[2:4]
 	refusal := s.interruptLink(refuseMessage, link{to: refusing, kinds: []wire.Kind{wire.KindActivate}})
 	agent := s.startDefaultAgent()
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err != nil && s.adminStore.Map().Recovery.IsPartitionSuspended(0), "recover returned %v, expected an error and a suspended partition", err)
 	s.runFor(observationTime)
-	_, err = s.runRecover(repair.RecoverOptions{IgnoredIDs: []string{refusing[0].ID, refusing[1].ID}})
+	_, err = s.runRecover(recovery.RecoverOptions{IgnoredIDs: []string{refusing[0].ID, refusing[1].ID}})
 	s.require(err == nil, "recover failed: %v", err)
 	agent.stop()
 	s.removeRule(refusal)

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // In these scripts a client's work spans a recovery that loses a committed version.
@@ -28,7 +28,7 @@ func (s *script) recoverWithoutData() {
 	s.t.Helper()
 	wipeDisks(slices.Concat(s.lagging, s.liars, s.holders)...)
 	s.forgetLostWrites()
-	_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
+	_, err := s.runRecover(recovery.RecoverOptions{AllowsMissingRecords: true})
 	s.require(err == nil, "recover failed: %v", err)
 }
 
@@ -129,7 +129,7 @@ func TestAuditAcrossARecoveryWithoutAGenerationAccusesNobody(t *testing.T) {
 				return err
 			})
 		}
-		_, err := repair.Recover(admin, options)
+		_, err := recovery.Recover(admin, options)
 		return err
 	}))
 	s.removeAllRules()

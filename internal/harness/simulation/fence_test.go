@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // leaveSlotUndecided interrupts a conditional write of the current version, and returns its undecided accepted register.
@@ -166,9 +166,9 @@ func TestSettleWithoutAChoiceClosesNoSlot(t *testing.T) {
 	s.writeToAll()
 	accepted := s.leaveSlotUndecided()
 	err := s.waitForCommand(s.startCommand(func(admin *host) error {
-		return repair.Settle(admin, []wire.RecordID{accepted.id}, repair.SettleOptions{
+		return recovery.SettleIDs(admin, []wire.RecordID{accepted.id}, recovery.SettleOptions{
 			GetWallTime: func() time.Time { return startOfRun },
-			Choose:      func(repair.Dispute, wire.Version) ([]byte, error) { return nil, errCrashed },
+			Choose:      func(recovery.Dispute, wire.Version) ([]byte, error) { return nil, errCrashed },
 		})
 	}))
 	s.require(errors.Is(err, errCrashed), "settle returned %v, expected the error of Choose", err)
@@ -217,7 +217,7 @@ func TestFenceIsAboveTheSlotOfALostVersion(t *testing.T) {
 func TestLostRecordWithALaterSlotIsNotSettledAsAbsent(t *testing.T) {
 	s := newLostRecordScript(t)
 	err := s.waitForCommand(s.startSettle(s.drawCandidate, s.record.id))
-	s.require(errors.Is(err, repair.ErrUnidentified), "settle returned %v, expected %v", err, repair.ErrUnidentified)
+	s.require(errors.Is(err, recovery.ErrUnidentified), "settle returned %v, expected %v", err, recovery.ErrUnidentified)
 	s.require(s.holders[0].isUndecided(s.record), "the record is in service without a write")
 }
 
@@ -225,7 +225,7 @@ func TestSettleWaitsForACommitThatItsFetchOvertakes(t *testing.T) {
 	s := newUndecidedScript(t)
 	s.agents[0].stop()
 	delay := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindCommit}})
-	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 		s.schedule(100*time.Millisecond, func() { s.removeRule(delay) })
 		return chooseLowest(dispute)
 	}, s.record.id))

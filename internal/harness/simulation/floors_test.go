@@ -9,7 +9,7 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // haveFloors returns a function that reports whether each of servers has a floor in the first partition.
@@ -103,7 +103,7 @@ func TestWritesResumeWithReadsAfterAPowerLoss(t *testing.T) {
 	s := newWriteScript(t, BallotsFromStart)
 	s.runUpdate()
 	s.startLying(staySilent, staySilent)
-	s.startAgent(repair.Options{Positions: positionTable{}})
+	s.startAgent(agent.Options{Positions: positionTable{}})
 	s.runFor(time.Second)
 	s.restartAllServers()
 	s.waitUntil("a server answers reads", s.isServing(s.holders...))

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // getRelatedID returns the record's ID for mask 0, its auxiliary registers' for 1 to 8, and unused IDs for 9 to 15.
@@ -48,7 +48,7 @@ func (s *script) forgeUndecidedIDs(counter uint64, ballot wire.Ballot, ids ...wi
 	})
 }
 
-func chooseDeletion(repair.Dispute) []byte { return nil }
+func chooseDeletion(recovery.Dispute) []byte { return nil }
 
 // requireEveryPair completes a conditional write on each pair of auxiliary registers.
 func (s *script) requireEveryPair() {
@@ -103,10 +103,10 @@ func TestSettleNeedsTheKeyUnlessEveryVersionIsForged(t *testing.T) {
 			)
 			err := s.waitForCommand(s.startSettle(chooseDeletion, promise))
 			s.require(
-				errors.Is(err, repair.ErrUnidentified),
+				errors.Is(err, recovery.ErrUnidentified),
 				"settle returned %v, expected %v",
 				err,
-				repair.ErrUnidentified,
+				recovery.ErrUnidentified,
 			)
 			s.requireSuccess(s.startSettleWithKeys(chooseDeletion, nil, []wire.RecordID{s.record.id}))
 			s.requireEveryPair()

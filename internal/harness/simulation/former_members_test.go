@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // newFormerMemberScript loses every disk during a membership change, and suspends the partition. Only the snapshot
@@ -28,7 +28,7 @@ func newFormerMemberScript(t *testing.T, hasLeft bool) (s *script, detached wire
 }
 
 func (s *script) checkReturnedDisks() error {
-	return s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	return s.waitForCommand(s.startCommand(func(admin *host) error { return recovery.CheckReturnedDisks(admin) }))
 }
 
 func runWithFormerMember(t *testing.T, test func(s *script, detached wire.Version)) {
@@ -66,9 +66,9 @@ func TestSilentFormerMemberKeepsAPartitionSuspended(t *testing.T) {
 	s, _ := newFormerMemberScript(t, true)
 	s.interruptLink(refuseMessage, link{to: []*server{s.departing}})
 	s.require(s.checkReturnedDisks() != nil, "a restore may end the suspension")
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err != nil && s.adminStore.Map().Recovery.IsPartitionSuspended(0), "recover returned %v, expected an error and a suspended partition", err)
-	_, err = s.runRecover(repair.RecoverOptions{IgnoredIDs: []string{s.departing.ID}})
+	_, err = s.runRecover(recovery.RecoverOptions{IgnoredIDs: []string{s.departing.ID}})
 	s.require(err == nil && !s.adminStore.Map().Recovery.IsPartitionSuspended(0), "recover returned %v, expected the end of the suspension", err)
 }
 
@@ -96,8 +96,8 @@ func TestFormerMembersUnreadableCopiesAwaitARecovery(t *testing.T) {
 		restoreSnapshots(s.departing)
 		restartWithReadErrors([]*server{s.departing}, syscall.EIO)
 		s.require(s.checkReturnedDisks() != nil, "a restore may end the suspension")
-		_, err := s.runRecover(repair.RecoverOptions{})
-		s.require(errors.Is(err, repair.ErrReadErrors), "recover returned %v, expected ErrReadErrors", err)
+		_, err := s.runRecover(recovery.RecoverOptions{})
+		s.require(errors.Is(err, recovery.ErrReadErrors), "recover returned %v, expected ErrReadErrors", err)
 	})
 }
 
@@ -121,7 +121,7 @@ func TestReturnedDiskOfAnEarlierEpochsMemberAwaitsARecovery(t *testing.T) {
 	s.recoverWithoutResuming()
 	restoreSnapshots(removed[0])
 	s.require(s.checkReturnedDisks() != nil, "a restore may end the suspension")
-	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, wire.Version{})
+	s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, wire.Version{})
 	s.settleWithVersion(detached)
 }
 
@@ -162,7 +162,7 @@ func TestFormerMembersDiscardedUnreadableCopiesAreUnreadAfterARestart(t *testing
 	s.requireSuccess(s.startCommand(func(admin *host) error {
 		options := newRecoverOptions(0)
 		options.AllowsMissingRecords, options.DiscardsUnreadable, options.Publish = true, true, membership.NewPublisher(admin, signingKey)
-		_, err := repair.Recover(admin, options)
+		_, err := recovery.Recover(admin, options)
 		return err
 	}))
 	restartWithReadErrors([]*server{s.departing}, nil)

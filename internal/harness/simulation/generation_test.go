@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // In these scripts a call without a deadline, or a data directory, outlasts a recovery that loses writes.
@@ -101,7 +101,7 @@ func TestDirectoryThatMissedARecoveryStaysOutOfService(t *testing.T) {
 			s := newScript(t)
 			s.write()
 			s.writeToAll()
-			absent, options := s.servers[0], repair.RecoverOptions{AllowsMissingRecords: true}
+			absent, options := s.servers[0], recovery.RecoverOptions{AllowsMissingRecords: true}
 			absent.takeSnapshot()
 			if isIgnored {
 				options.IgnoredIDs = []string{absent.ID}
@@ -195,14 +195,14 @@ func TestRecoveredPartitionRefusesClientsUntilItIsResumed(t *testing.T) {
 		s.requireSuccess(s.startCommand(func(admin *host) error {
 			options := newRecoverOptions(0)
 			options.Publish = membership.NewPublisher(admin, signingKey)
-			_, err := repair.Recover(admin, options)
+			_, err := recovery.Recover(admin, options)
 			return err
 		}))
 		suspendedMaps = append(suspendedMaps, s.adminStore.Map())
 	}
 	read := s.startRead(s.addClient())
 	err := s.waitForCommand(s.startCommand(func(admin *host) error {
-		return repair.ResumePartitions(suspendedMaps[0], membership.NewPublisher(admin, signingKey))
+		return recovery.ResumePartitions(suspendedMaps[0], membership.NewPublisher(admin, signingKey))
 	}))
 	s.require(err != nil, "a restore from before the second recovery ended its suspension")
 	s.requireNever("a client read a record that may be stale", read.hasSucceeded)
@@ -222,7 +222,7 @@ func TestDiskThatIsAbsentForPartOfARecoveryRevivesNoVersion(t *testing.T) {
 		wipeDisks(survivor)
 	})
 	for _, mustSucceed := range []bool{false, true} {
-		_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
+		_, err := s.runRecover(recovery.RecoverOptions{AllowsMissingRecords: true})
 		s.require((err == nil) == mustSucceed && s.isServing(s.servers[1])() == mustSucceed, "recover returned %v, expected only its second run to activate a server", err)
 		s.require(mustSucceed || s.servers[1].getPartitionState(0) != wire.StateActive, "the failed run has activated the suspended partition")
 	}

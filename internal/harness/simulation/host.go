@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -35,7 +35,7 @@ type host struct {
 	uplinkFreeAt time.Duration
 	err          error
 
-	agent             *repair.Agent
+	agent             *agent.Agent
 	acceptsLostWrites bool           // it recovers a group that is past the fault model
 	engine            *engine.Engine // see getEngine
 	workstation       *workstation   // nil unless the engine uses the production transport

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // Epochs and suspensions mask these rules in the other scripts.
@@ -24,7 +24,7 @@ func TestRecoverActivatesNoServerBeforeEarlierRepliesExpire(t *testing.T) {
 			wipeDisks(s.servers[:c.lostDiskCount]...)
 			s.forgetLostWrites()
 			recovery := s.startCommand(func(admin *host) error {
-				_, err := admin.runRecover(repair.RecoverOptions{AllowsMissingRecords: true, ReportRecord: newRecoverOptions(0).ReportRecord})
+				_, err := admin.runRecover(recovery.RecoverOptions{AllowsMissingRecords: true, ReportRecord: newRecoverOptions(0).ReportRecord})
 				return err
 			})
 			isActive := func() bool { return s.servers[0].getPartitionState(0) == wire.StateActive }

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 const (
@@ -227,7 +227,7 @@ func (r *run) settleRecords(servers, silent serverSet) *command {
 	})
 	ids = append(ids, r.adminStore.Map().Recovery.ListSuspendedRecords()...)
 	keyedIDs := r.refusedIDs
-	if r.lastSettle != nil && errors.Is(r.lastSettle.err, repair.ErrUnidentified) && len(ids) > 0 {
+	if r.lastSettle != nil && errors.Is(r.lastSettle.err, recovery.ErrUnidentified) && len(ids) > 0 {
 		for _, e := range r.operations {
 			if !e.isDone {
 				keyedIDs = append(keyedIDs, r.getOwner(e.record.id).id) // A user knows the key of its own operation.

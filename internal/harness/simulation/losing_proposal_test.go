@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // The survivors have the loser's proposal and no trace of the winner, and no backup has the slot.
@@ -58,7 +58,7 @@ func TestLosingProposalIsLeftForSettle(t *testing.T) {
 	s.runFor(unknownOutcomeLimit)
 	s.requireRead(base)
 
-	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 		candidates := dispute.Candidates
 		s.require(len(candidates) == 2 && candidates[0].IsVouched && candidates[1].Version == base,
 			"settle offered %d candidates, expected the proposal and %v", len(candidates), base)

@@ -6,18 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // listUndecidedByRecover runs recover once, and returns the IDs that it reports as undecided.
 func (s *script) listUndecidedByRecover(isDryRun bool) (ids []wire.RecordID) {
 	s.t.Helper()
-	options := repair.RecoverOptions{IsDryRun: isDryRun, AllowsMissingRecords: true, ReportRecord: func(found repair.RecoveredRecord) error {
-		if found.Verdict == repair.VerdictUndecided {
+	options := recovery.RecoverOptions{IsDryRun: isDryRun, AllowsMissingRecords: true, ReportRecord: func(found recovery.RecoveredRecord) error {
+		if found.Verdict == recovery.VerdictUndecided {
 			ids = append(ids, found.Record)
 		}
 		return nil
@@ -72,7 +72,7 @@ func TestProposalOnALostImportIsLeftForSettle(t *testing.T) {
 			s.requireRead(survivor)
 
 			var proposed []byte
-			s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+			s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 				proposed = dispute.Candidates[0].Value
 				return proposed
 			}, accepted))

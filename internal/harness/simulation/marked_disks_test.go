@@ -4,11 +4,11 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func TestOldDisksThatMissedARecoveryKeepTheirCopies(t *testing.T) {
-	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 	agent, returned := s.startAgent(options), s.servers[:3]
 	detached := s.writeToAll()
 	s.runFor(2 * maintenancePeriod)

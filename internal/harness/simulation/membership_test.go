@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 // In a group of five, two members without data and one restart would leave too few sources for good.
@@ -54,7 +55,7 @@ func (s *script) copyAheadAndLoseAWrite() (kept wire.Version) {
 	s.writeToExactQuorum()
 	s.joining.provision(false)
 	s.requireSuccess(s.startCommand(func(admin *host) error {
-		repair.NewReplicator(admin).CopyAhead(s.initialMap, []repair.Join{{Server: s.joining.Server, Partitions: []uint32{0}}}, func() {})
+		scan.NewReplicator(admin).CopyAhead(s.initialMap, []scan.Join{{Server: s.joining.Server, Partitions: []uint32{0}}}, func() {})
 		return nil
 	}))
 	s.runFor(2 * maintenancePeriod)
@@ -64,7 +65,7 @@ func (s *script) copyAheadAndLoseAWrite() (kept wire.Version) {
 	}
 	s.removeAllRules()
 	s.forgetLostWrites()
-	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictMayBeStale, kept)
+	s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictMayBeStale, kept)
 	return kept
 }
 

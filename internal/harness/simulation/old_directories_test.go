@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // In these scripts, the order of versions does not show whether a returned directory is older or newer than its group.
@@ -14,8 +14,8 @@ import (
 // settleWithVersion requires that settle offers expected, and chooses it.
 func (s *script) settleWithVersion(expected wire.Version) {
 	s.t.Helper()
-	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
-		if index := slices.IndexFunc(dispute.Candidates, func(c repair.Candidate) bool { return c.Version == expected }); index >= 0 {
+	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
+		if index := slices.IndexFunc(dispute.Candidates, func(c recovery.StoredCandidate) bool { return c.Version == expected }); index >= 0 {
 			return dispute.Candidates[index].Value
 		}
 		return nil
@@ -93,7 +93,7 @@ func TestRestoreWaitsForReturnedDisksButNotForEmptiedOnes(t *testing.T) {
 	s, _ := newDetachedDisksScript(t)
 	checkMembers := func() error {
 		s.runFor(observationTime)
-		return s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+		return s.waitForCommand(s.startCommand(func(admin *host) error { return recovery.CheckReturnedDisks(admin) }))
 	}
 	s.recoverWithoutResuming()
 	s.startDefaultAgent()

@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func takeSnapshots(servers ...*server) {
@@ -16,7 +16,7 @@ func takeSnapshots(servers ...*server) {
 }
 
 // restoreAfterAWrite stops every process, and leaves the write only on the holders that are not restored.
-func (s *script) restoreAfterAWrite(options repair.Options, restored ...*server) wire.Version {
+func (s *script) restoreAfterAWrite(options agent.Options, restored ...*server) wire.Version {
 	s.writeToAll()
 	takeSnapshots(restored...)
 	agent, latest := s.startAgent(options), s.writeToExactQuorum()
@@ -33,7 +33,7 @@ func (s *script) restoreAfterAWrite(options repair.Options, restored ...*server)
 func TestGroupWithSeveralOldDisksServesNoOldValue(t *testing.T) {
 	for _, oldCount := range []int{6, 8} {
 		t.Run(fmt.Sprint(oldCount, " old disks"), func(t *testing.T) {
-			s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+			s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 			s.restoreAfterAWrite(options, s.servers[2:2+oldCount]...)
 			for range 2 { // The verdict must outlast a restart, and bind an agent without positions.
 				agent := s.startAgent(options)
@@ -49,14 +49,14 @@ func TestGroupWithSeveralOldDisksServesNoOldValue(t *testing.T) {
 func TestOldDisksWithoutSavedPositionsServeNoOldValue(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB9", "stable version excluded", func(t *testing.T) {
 		s := newDefaultSizeScript(t)
-		s.restoreAfterAWrite(repair.Options{}, s.servers[2:10]...)
-		s.startAgent(repair.Options{Positions: positionTable{}})
+		s.restoreAfterAWrite(agent.Options{}, s.servers[2:10]...)
+		s.startAgent(agent.Options{Positions: positionTable{}})
 		s.requireNever("a server answers clients", s.isServing(s.servers...))
 	})
 }
 
 func TestOneOldDiskIsStillASource(t *testing.T) {
-	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 	latest := s.restoreAfterAWrite(options, s.holders[0])
 	wipeDisks(s.servers[:4]...)
 	s.startAgent(options)
@@ -64,7 +64,7 @@ func TestOneOldDiskIsStillASource(t *testing.T) {
 }
 
 func TestUncheckedOldDisksAreNoSources(t *testing.T) {
-	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 	restored, holders := s.servers[2:6], s.servers[6:10]
 	latest := s.restoreAfterAWrite(options, restored...)
 	s.interruptLink(dropMessage, link{to: holders})
@@ -93,9 +93,9 @@ func TestCommittedClaimsOutrankOldDisksForAnAgentWithoutPositions(t *testing.T) 
 func TestReturningAgentLeavesRefilledDisksActive(t *testing.T) {
 	for name, replaceDisk := range map[string]func(*server){"old": (*server).restoreLastSnapshot, "empty": func(s *server) { wipeDisks(s) }} {
 		t.Run(name, func(t *testing.T) {
-			s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+			s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 			takeSnapshots(s.holders...)
-			s.startAgent(repair.Options{Positions: positionTable{}})
+			s.startAgent(agent.Options{Positions: positionTable{}})
 			absent, latest := s.startAgent(options), s.writeToAll()
 			absent.stop()
 			for _, holder := range s.holders {
@@ -111,7 +111,7 @@ func TestReturningAgentLeavesRefilledDisksActive(t *testing.T) {
 func TestStartWithEmptyDisksHidesNoOldDisk(t *testing.T) {
 	for _, isSnapshotCurrent := range []bool{false, true} {
 		s := newDefaultSizeScript(t)
-		s.startAgent(repair.Options{Positions: positionTable{}})
+		s.startAgent(agent.Options{Positions: positionTable{}})
 		latest, restored := s.writeToAll(), s.servers[2:8]
 		takeSnapshots(restored...)
 		if !isSnapshotCurrent {
@@ -135,7 +135,7 @@ func TestStartWithEmptyDisksHidesNoOldDisk(t *testing.T) {
 
 func TestReplacedDisksThatReturnAreOld(t *testing.T) {
 	s := newDefaultSizeScript(t)
-	s.startAgent(repair.Options{Positions: positionTable{}})
+	s.startAgent(agent.Options{Positions: positionTable{}})
 	first, replaced := s.writeToAll(), s.servers[:8]
 	takeSnapshots(replaced...)
 	for _, server := range replaced {
@@ -150,7 +150,7 @@ func TestReplacedDisksThatReturnAreOld(t *testing.T) {
 }
 
 func TestNewDisksThatAnAgentHasNotSeenServeAreNotOld(t *testing.T) {
-	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 	absent, present, latest := s.startAgent(options), s.startDefaultAgent(), s.writeToAll()
 	absent.stop()
 	for _, holder := range s.holders {

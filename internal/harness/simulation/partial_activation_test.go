@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func (s *server) getDiskPosition() wire.DiskPosition {
@@ -32,7 +32,7 @@ func TestPartialActivationHidesNoOldDisk(t *testing.T) {
 
 func TestPartialCatchUpHidesNoOldDiskFromTheNextAgentProcess(t *testing.T) {
 	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2})
-	options, restored := repair.Options{Positions: positionTable{}}, s.servers[2:4]
+	options, restored := agent.Options{Positions: positionTable{}}, s.servers[2:4]
 	agent := s.startAgent(options)
 	s.writeToAll()
 	takeSnapshots(restored...)
@@ -64,7 +64,7 @@ func TestAcceptedDiskDropsItsFirstPositionAtAPartialActivation(t *testing.T) {
 			s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2})
 			restarted := s.servers[2:3]
 			startAgent := func() {
-				s.startAgent(repair.Options{Positions: positionTable{}})
+				s.startAgent(agent.Options{Positions: positionTable{}})
 				s.runFor(time.Second)
 			}
 			s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindActivate}})

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // In these scripts the administrator's commands erase the log entry of a batch whose value stays.
@@ -33,7 +33,7 @@ func TestPatchThatSettleKeepsIsNotAppliedAgain(t *testing.T) {
 			s.restartWithoutTwoServers(leader.progress.record)
 			proposed, isChosen := s.record.batches[0], false
 			s.require(slices.Contains(proposed.calls, waiter.call), "the batch lacks the waiting patch")
-			s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+			s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 				for _, candidate := range dispute.Candidates {
 					if candidate.Version == proposed.version {
 						isChosen = true
@@ -70,7 +70,7 @@ func TestPatchWithTheDefaultDeadlineDoesNotOutlastARecovery(t *testing.T) {
 	s.startLying(imitateNewest, imitateNewest)
 	s.removeAllRules()
 	s.forgetLostWrites()
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err == nil && len(s.record.getRegister(accepted).losses) > 0, "recover returned %v, expected it to succeed and lose the log", err)
 	s.requireRead(decided)
 	s.requireAlone()

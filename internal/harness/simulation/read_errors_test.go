@@ -11,7 +11,6 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // newUnreadableRecordScript leaves an acknowledged write unreadable, and its record undecided, on every server.
@@ -43,7 +42,7 @@ func (s *script) runSettleCommand(choice recovery.Choice) (output string, err er
 func TestSettleKeepsUnreadableVersions(t *testing.T) {
 	s, latest := newUnreadableRecordScript(t)
 	output, err := s.runSettleCommand(recovery.Choice{IsDeletion: true})
-	s.require(errors.Is(err, repair.ErrReadErrors), "settle returned %v, expected ErrReadErrors", err)
+	s.require(errors.Is(err, recovery.ErrReadErrors), "settle returned %v, expected ErrReadErrors", err)
 	s.require(strings.Contains(output, "Read errors") && !strings.Contains(output, "--delete"), "settle printed %q", output)
 	restartWithReadErrors(s.servers[:10], nil)
 	s.startDefaultAgent()
@@ -52,8 +51,8 @@ func TestSettleKeepsUnreadableVersions(t *testing.T) {
 
 func TestRecoverKeepsUnreadableVersions(t *testing.T) {
 	s, latest := newUnreadableRecordScript(t)
-	_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
-	s.require(errors.Is(err, repair.ErrReadErrors), "recover returned %v, expected ErrReadErrors", err)
+	_, err := s.runRecover(recovery.RecoverOptions{AllowsMissingRecords: true})
+	s.require(errors.Is(err, recovery.ErrReadErrors), "recover returned %v, expected ErrReadErrors", err)
 	restartWithReadErrors(s.servers[:10], nil)
 	s.startDefaultAgent()
 	s.requireRecovery(latest)
@@ -67,5 +66,5 @@ func TestAdministratorCanDiscardUnreadableVersions(t *testing.T) {
 
 	s, _ = newUnreadableRecordScript(t)
 	s.forgetLostWrites()
-	s.requireVerdict(repair.RecoverOptions{DiscardsUnreadable: true}, repair.VerdictMayBeStale, wire.Version{})
+	s.requireVerdict(recovery.RecoverOptions{DiscardsUnreadable: true}, recovery.VerdictMayBeStale, wire.Version{})
 }

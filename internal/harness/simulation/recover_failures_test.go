@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // An administrator may give up the copies of a server that recover names. These tests check which servers it names.
@@ -36,7 +36,7 @@ func TestRecoverNamesNoServerAfterAMapChange(t *testing.T) {
 			}
 			summary, err := s.runRecoverForSummary()
 			s.require(len(summary.FailedIDs)+len(summary.BlockingIDs) == 0, "recover named servers that only have a newer map: %+v", summary)
-			expected := repair.ErrRecoveryMapChanged
+			expected := recovery.ErrRecoveryMapChanged
 			if kind == wire.KindSummarize {
 				expected = nil // The summaries precede the run's own epoch.
 			}
@@ -66,7 +66,7 @@ func TestRecoverNamesAServerAsBlockingOnlyWithoutItsListing(t *testing.T) {
 	}
 }
 
-func (s *script) runRecoverForSummary() (summary repair.RecoverySummary, err error) {
+func (s *script) runRecoverForSummary() (summary recovery.Summary, err error) {
 	s.t.Helper()
 	err = s.waitForCommand(s.startCommand(func(admin *host) (err error) {
 		summary, err = admin.runRecover(newRecoverOptions(0))
@@ -110,7 +110,7 @@ func TestRepeatedRecoverKeepsAStaleRecordUndecided(t *testing.T) {
 	wipeDisks(slices.Concat(s.liars[1:], s.holders)...)
 	s.forgetLostWrites()
 	for range 2 {
-		s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
+		s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, v1)
 		s.require(!s.isServing(s.holders...)(), "a wiped server answers with the stale version")
 	}
 }
@@ -130,7 +130,7 @@ func TestRecoverKeepsALargePartitionOfTheLastSurvivors(t *testing.T) {
 	}
 	s.require(survivor.replica.Sync(s.now) == nil, "%s cannot store the records", survivor.ID)
 	wipeDisks(s.servers[1:6]...)
-	_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
+	_, err := s.runRecover(recovery.RecoverOptions{AllowsMissingRecords: true})
 	undecidedCount := s.servers[1].replica.Status().UndecidedCount
 	s.require(err == nil && undecidedCount == recordCount, "recover returned %v and left %d records undecided, expected %d", err, undecidedCount, recordCount)
 }

@@ -18,7 +18,6 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // lostListScript has a revocation that only the survivors of a group still have.
@@ -111,7 +110,7 @@ func TestRecoverIgnoresAServerThatWithholdsItsList(t *testing.T) {
 	s.addRule(refuseMessage, func(m message) bool { return m.server == liar && isListDownload(m) })
 	summary, err := s.runRecoverForSummary()
 	s.require(err != nil && slices.Equal(summary.BlockingIDs, []string{liar.ID}), "recover returned %+v, %v; expected %s to block it", summary, err, liar.ID)
-	_, err = s.runRecover(repair.RecoverOptions{IgnoredIDs: summary.BlockingIDs})
+	_, err = s.runRecover(recovery.RecoverOptions{IgnoredIDs: summary.BlockingIDs})
 	s.requireRevocationWhereServing()
 	s.require(err == nil && s.isServing(s.emptied...)(), "recover returned %v, expected it to activate every server", err)
 }
@@ -163,7 +162,7 @@ func TestRecoverRequiresNoListFromARevokedServer(t *testing.T) {
 	s := newLostListScript(t, 0, 0)
 	installRevocations(s.signRevocations(3, 0, s.survivors[9].ID), s.survivors[:9]...)
 	err := s.waitForCommand(s.startCommand(func(admin *host) error {
-		_, err := repair.Recover(revocationCheckingHost{admin}, repair.RecoverOptions{Publish: membership.NewPublisher(admin, signingKey)})
+		_, err := recovery.Recover(revocationCheckingHost{admin}, recovery.RecoverOptions{Publish: membership.NewPublisher(admin, signingKey)})
 		return err
 	}))
 	s.require(err == nil, "recover returned %v, expected no failure", err)
@@ -185,8 +184,8 @@ func TestRecoverUploadsListsOverASlowLink(t *testing.T) {
 	checkRecovery := func(t *testing.T, entryCount int) {
 		s := newLostListScript(t, 7, entryCount)
 		err := s.waitForCommand(s.startCommand(func(admin *host) error {
-			_, err := repair.Recover(slowUplinkHost{admin}, repair.RecoverOptions{
-				Publish: membership.NewPublisher(slowUplinkHost{admin}, signingKey), ReportRecord: func(repair.RecoveredRecord) error { return nil },
+			_, err := recovery.Recover(slowUplinkHost{admin}, recovery.RecoverOptions{
+				Publish: membership.NewPublisher(slowUplinkHost{admin}, signingKey), ReportRecord: func(recovery.RecoveredRecord) error { return nil },
 			})
 			return err
 		}))

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // The replies arrive after the grace period of a map exchange, and within the timeout of a request.
@@ -23,7 +23,7 @@ func TestRecoverWaitsForASlowServerThatIsNotIgnored(t *testing.T) {
 				}
 				return m.server == s.lagging[0] && delayedCount >= 0
 			})
-			s.requireVerdict(repair.RecoverOptions{}, repair.VerdictMayBeStale, v1)
+			s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictMayBeStale, v1)
 			s.startDefaultAgent()
 			s.requireRecovery(v1)
 		})

@@ -6,18 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // runRecover runs recover once, and returns what it reported of s.record.
-func (s *script) runRecover(options repair.RecoverOptions) (reported repair.RecoveredRecord, err error) {
+func (s *script) runRecover(options recovery.RecoverOptions) (reported recovery.RecoveredRecord, err error) {
 	s.t.Helper()
-	options.ReportRecord = func(found repair.RecoveredRecord) error {
+	options.ReportRecord = func(found recovery.RecoveredRecord) error {
 		if found.Record == s.record.id {
 			reported = found
 		}
@@ -30,7 +30,7 @@ func (s *script) runRecover(options repair.RecoverOptions) (reported repair.Reco
 	return reported, err
 }
 
-func (s *script) requireVerdict(options repair.RecoverOptions, verdict repair.Verdict, version wire.Version) {
+func (s *script) requireVerdict(options recovery.RecoverOptions, verdict recovery.Verdict, version wire.Version) {
 	s.t.Helper()
 	reported, err := s.runRecover(options)
 	s.require(err == nil && reported.Verdict == verdict && reported.Version == version, "recover reported %+v, %v; expected %v as %s", reported, err, version, verdict)
@@ -41,10 +41,10 @@ func TestRecoverFreesAGroupWithTooFewSources(t *testing.T) {
 	v1 := s.writeToAll()
 	s.startDefaultAgent()
 	wipeDisks(s.holders...)
-	s.requireVerdict(repair.RecoverOptions{IsDryRun: true}, repair.VerdictMayBeStale, v1)
+	s.requireVerdict(recovery.RecoverOptions{IsDryRun: true}, recovery.VerdictMayBeStale, v1)
 	s.requireNever("a wiped server became active without recover", s.isServing(s.holders...))
 	s.require(s.holders[0].replica.Status().RecordCount == 0, "the dry run stored a record")
-	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictMayBeStale, v1)
+	s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictMayBeStale, v1)
 	s.requireRecovery(v1)
 }
 
@@ -57,7 +57,7 @@ func TestRecoverFreesTheSizesThatCanStall(t *testing.T) {
 		s.publishMap(s.getReplacedMembership(), s.startDefaultAgent())
 		s.restartAllServers()
 		s.requireNever("a server became active with x sources", s.isServing(s.servers[:groupSize+1]...))
-		s.requireVerdict(repair.RecoverOptions{}, repair.VerdictMayBeStale, v1)
+		s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictMayBeStale, v1)
 		s.requireRecovery(v1)
 	}
 }
@@ -71,15 +71,15 @@ func TestRecoverKeepsAWriteThatOneSurvivorHolds(t *testing.T) {
 	wipeDisks(s.holders[1:]...)
 
 	silence := s.interruptLink(refuseMessage, link{to: s.holders[:1]})
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err != nil && !s.isServing(s.holders[1:]...)(), "recover went on without a server that was not ignored")
 	s.require(s.holders[1].getPartitionState(0) != wire.StateActive, "the failed run has activated the partition")
 	s.removeRule(silence)
 
-	reported, err := s.runRecover(repair.RecoverOptions{})
-	s.require(err == nil && reported.Verdict == repair.VerdictUndecided, "recover reported %+v, %v; expected %v to dispute %v", reported, err, v2, v1)
+	reported, err := s.runRecover(recovery.RecoverOptions{})
+	s.require(err == nil && reported.Verdict == recovery.VerdictUndecided, "recover reported %+v, %v; expected %v to dispute %v", reported, err, v2, v1)
 	s.require(s.holders[1].isUndecided(s.record), "a wiped server does not abstain on the disputed record")
-	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 		if highest := dispute.Candidates[0]; highest.Version != v2 || highest.Value == nil {
 			t.Errorf("the highest candidate is %+v, expected %v with its value", highest, v2)
 		}
@@ -93,7 +93,7 @@ func TestRecoverActivatesNothingWithoutASilentSurvivor(t *testing.T) {
 	s.writeToAll()
 	wipeDisks(s.holders...)
 	s.interruptLink(refuseMessage, link{to: s.lagging[:1]})
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err != nil && s.holders[0].getPartitionState(0) == wire.StateIncomplete, "recover returned %v, expected an error and no activation", err)
 }
 
@@ -103,8 +103,8 @@ func TestRecoverStoresNoForgery(t *testing.T) {
 	s.adversary.behaviors = []byzantine.Behavior{byzantine.Forge}
 	s.startLying(useBehavior, useBehavior)
 	wipeDisks(s.holders[1:]...)
-	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
-	s.requireVerdict(repair.RecoverOptions{IgnoredIDs: []string{s.liars[0].ID, s.liars[1].ID}}, repair.VerdictMayBeStale, v1)
+	s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, v1)
+	s.requireVerdict(recovery.RecoverOptions{IgnoredIDs: []string{s.liars[0].ID, s.liars[1].ID}}, recovery.VerdictMayBeStale, v1)
 	s.requireRecovery(v1)
 }
 
@@ -113,8 +113,8 @@ func TestRecoverDoesNotTakeTheLiarsWordThatARecordIsAbsent(t *testing.T) {
 	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	wipeDisks(slices.Concat(s.lagging, s.holders)...)
-	_, err := s.runRecover(repair.RecoverOptions{})
-	s.require(errors.Is(err, repair.ErrTooFewSurvivors), "recover returned %v, expected %v", err, repair.ErrTooFewSurvivors)
+	_, err := s.runRecover(recovery.RecoverOptions{})
+	s.require(errors.Is(err, recovery.ErrTooFewSurvivors), "recover returned %v, expected %v", err, recovery.ErrTooFewSurvivors)
 }
 
 func TestRecoverUsesTheDepartingMembersCopy(t *testing.T) {
@@ -123,7 +123,7 @@ func TestRecoverUsesTheDepartingMembersCopy(t *testing.T) {
 	s.publishMap(s.getReplacedMembership())
 	wipeDisks(slices.Concat(s.liars, s.holders[:4])...)
 	s.interruptLink(refuseMessage, link{to: s.lagging, kinds: []wire.Kind{wire.KindFetch}})
-	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictMayBeStale, v1)
+	s.requireVerdict(recovery.RecoverOptions{AllowsMissingRecords: true}, recovery.VerdictMayBeStale, v1)
 	s.requireRecovery(v1)
 }
 
@@ -145,7 +145,7 @@ func TestDepartingAndJoiningMemberAreOneVoter(t *testing.T) {
 	s, holders := replaceOneLiarByAnother(t, useBehavior)
 	s.adversary.behaviors = []byzantine.Behavior{byzantine.Forge}
 	wipeDisks(holders[:4]...)
-	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, s.record.floor)
+	s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, s.record.floor)
 }
 
 func TestDepartingMemberExcludesNothing(t *testing.T) {
@@ -158,7 +158,7 @@ func TestDepartingMemberExcludesNothing(t *testing.T) {
 		v2 := s.writeToExactQuorum()
 		s.interruptLink(refuseMessage, link{to: s.holders[:4]})
 		wipeDisks(s.joining)
-		_, err := s.runRecover(repair.RecoverOptions{})
+		_, err := s.runRecover(recovery.RecoverOptions{})
 		s.require(err != nil, "recover succeeded without any holder of %v", v2)
 		s.requireNever("the new member became active", s.isServing(s.joining))
 		s.requireRecovery(v2)
@@ -168,7 +168,7 @@ func TestDepartingMemberExcludesNothing(t *testing.T) {
 		s.record = s.records[1]
 		s.writeToExactQuorum()
 		wipeDisks(holders[:3]...)
-		s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, wire.Version{})
+		s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, wire.Version{})
 	})
 }
 
@@ -183,7 +183,7 @@ func TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite(t *testing.T) {
 	s.runFor(time.Second)
 	s.removeAllRules()
 	wipeDisks(s.holders...)
-	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
+	s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, v1)
 	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 	s.extendChain(1)
 }
@@ -197,7 +197,7 @@ func TestRecoverOutlastsAnAcknowledgementFromBeforeALostDisk(t *testing.T) {
 	write := s.startWrite(s.addClient())
 	s.runFor(quorum.AckWindow / 10)
 	wipeDisks(s.holders[0])
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err == nil, "recover failed: %v", err)
 	s.removeRule(delay)
 	v2 := s.waitForResult(write)
@@ -210,7 +210,7 @@ func TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer(t *testing.T) {
 	s.writeToAll()
 	s.publishMap(s.getReplacedMembership())
 	s.interruptLink(refuseMessage, link{to: append(slices.Clone(s.lagging), s.departing)})
-	_, err := s.runRecover(repair.RecoverOptions{IgnoredIDs: []string{s.lagging[0].ID, s.lagging[1].ID, s.departing.ID}})
+	_, err := s.runRecover(recovery.RecoverOptions{IgnoredIDs: []string{s.lagging[0].ID, s.lagging[1].ID, s.departing.ID}})
 	s.require(err != nil && !s.isServing(s.joining)(), "recover activated the new member, although three servers have the old map")
 }
 
@@ -237,7 +237,7 @@ func TestRetiredServersVouchForNothing(t *testing.T) {
 func TestRecoverUsesTheMembersThatEarlierEpochsRemoved(t *testing.T) {
 	s, v1, removed := newUnfinishedChangeScript(t)
 	wipeDisks(append(s.getMembers(s.adminStore.Map(), s.record.id), removed[2])...)
-	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictUndecided, wire.Version{})
+	s.requireVerdict(recovery.RecoverOptions{AllowsMissingRecords: true}, recovery.VerdictUndecided, wire.Version{})
 	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 	s.requireValue(v1)
 }

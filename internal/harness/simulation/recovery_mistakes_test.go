@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // In these scripts settle or recover runs at a bad time, and must do no harm.
@@ -36,7 +36,7 @@ func TestOriginalDisksCountAfterAnInterruptedRecover(t *testing.T) {
 	s.runFor(8 * time.Second)
 	first.host.stop()
 	restoreSnapshots(s.servers[:9]...)
-	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictMayBeStale, v1)
+	s.requireVerdict(recovery.RecoverOptions{AllowsMissingRecords: true}, recovery.VerdictMayBeStale, v1)
 	s.requireRead(v1)
 }
 
@@ -70,7 +70,7 @@ func TestRecoverTakesNoOldDisksForProof(t *testing.T) {
 	takeSnapshots(s.servers[:8]...)
 	s.writeToAll()
 	restoreSnapshots(s.servers[:8]...)
-	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictUndecided, v1)
+	s.requireVerdict(recovery.RecoverOptions{AllowsMissingRecords: true}, recovery.VerdictUndecided, v1)
 }
 
 func TestPowerLossCompletesNoFailedWriteThatAnEditHasPassed(t *testing.T) {

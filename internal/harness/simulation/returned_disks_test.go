@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -31,7 +31,7 @@ func restartWithReadErrors(servers []*server, readErr error) {
 func TestReadErrorsAtTheStartHideNoOldDisk(t *testing.T) {
 	for _, isOld := range []bool{false, true} {
 		t.Run(fmt.Sprint("old disks: ", isOld), func(t *testing.T) {
-			s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+			s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 			var restored []*server
 			if isOld {
 				restored = s.servers[2:10]
@@ -57,7 +57,7 @@ func TestReadErrorsAtTheStartHideNoOldDisk(t *testing.T) {
 func TestRestartsAfterARepairHideNoOldDisk(t *testing.T) {
 	for _, isOld := range []bool{false, true} {
 		t.Run(fmt.Sprint("old disks: ", isOld), func(t *testing.T) {
-			s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+			s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 			var restored []*server
 			if isOld {
 				restored = s.servers[2:10]
@@ -83,7 +83,7 @@ func TestRestartsAfterARepairHideNoOldDisk(t *testing.T) {
 func TestRepairAfterTheStartHidesNoOldDisk(t *testing.T) {
 	for _, isOld := range []bool{false, true} {
 		t.Run(fmt.Sprint("old disks: ", isOld), func(t *testing.T) {
-			s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+			s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 			var restored []*server
 			if isOld {
 				restored = s.servers[2:10]
@@ -140,7 +140,7 @@ type remountScenario struct {
 
 func (scenario remountScenario) requireOtherPartitionState(t *testing.T, expected wire.State) {
 	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2})
-	options := repair.Options{Positions: positionTable{}}
+	options := agent.Options{Positions: positionTable{}}
 	agent := s.startAgent(options)
 	s.writeToAll()
 	replaced := s.servers[:8]
@@ -185,7 +185,7 @@ func TestServersRestoredFromMemoryImagesStopServing(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	s.writeToAll()
 	positions, restored := positionTable{}, s.servers[:8]
-	s.startAgent(repair.Options{Positions: positions})
+	s.startAgent(agent.Options{Positions: positions})
 	s.runFor(2 * maintenancePeriod)
 	outage := s.interruptLink(refuseMessage, link{to: restored})
 	s.runFor(time.Second)
@@ -201,7 +201,7 @@ func TestServersRestoredFromMemoryImagesStopServing(t *testing.T) {
 
 func TestReplacementThatNeverServedNeedsNoCheck(t *testing.T) {
 	s := newDefaultSizeScript(t)
-	s.startAgent(repair.Options{Positions: positionTable{}})
+	s.startAgent(agent.Options{Positions: positionTable{}})
 	latest, replaced := s.writeToAll(), s.servers[:8]
 	takeSnapshots(replaced...)
 	outage := s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindSummarize}})

@@ -6,19 +6,19 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // In these scripts, data directories from before a recovery return after it.
 
 // recoverWithoutResuming leaves the partition suspended, and returns the command's counts.
-func (s *script) recoverWithoutResuming() (summary repair.RecoverySummary) {
+func (s *script) recoverWithoutResuming() (summary recovery.Summary) {
 	s.requireSuccess(s.startCommand(func(admin *host) (err error) {
 		options := newRecoverOptions(0)
 		options.AllowsMissingRecords, options.Publish = true, membership.NewPublisher(admin, signingKey)
-		summary, err = repair.Recover(admin, options)
+		summary, err = recovery.Recover(admin, options)
 		return err
 	}))
 	return summary
@@ -186,8 +186,8 @@ func TestRecoverLeavesARestartedGroupToTheAgents(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	latest := s.writeToAll()
 	s.restartAllServers()
-	_, err := s.runRecover(repair.RecoverOptions{})
-	s.require(errors.Is(err, repair.ErrUncheckedSurvivors), "recover returned %v, expected %v", err, repair.ErrUncheckedSurvivors)
+	_, err := s.runRecover(recovery.RecoverOptions{})
+	s.require(errors.Is(err, recovery.ErrUncheckedSurvivors), "recover returned %v, expected %v", err, recovery.ErrUncheckedSurvivors)
 	s.require(!s.isServing(s.servers[:10]...)() && s.adminStore.Map().Recovery.RecoveredEpoch == 0, "the refused recovery had an effect")
 	s.startDefaultAgent()
 	s.requireRecovery(latest)
@@ -224,8 +224,8 @@ func TestFailedRecoverEndsNoSuspension(t *testing.T) {
 	s.recoverWithoutResuming()
 	restoreSnapshots(s.servers[:2]...)
 	s.interruptLink(refuseMessage, link{to: s.servers[2:], kinds: []wire.Kind{wire.KindActivate}})
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err != nil && s.adminStore.Map().Recovery.IsPartitionSuspended(0), "recover returned %v, expected an error and a suspended partition", err)
 }
 
-func chooseHighest(dispute repair.Dispute) []byte { return dispute.Candidates[0].Value }
+func chooseHighest(dispute recovery.Dispute) []byte { return dispute.Candidates[0].Value }

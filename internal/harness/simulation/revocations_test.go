@@ -14,7 +14,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // unmergeableEntryCount entries make two lists exceed the size of a union.
@@ -37,7 +37,7 @@ func installRevocations(list *revocation.List, servers ...*server) {
 	}
 }
 
-func (s *script) startAgentWithRevocations(options repair.Options, list *revocation.List) {
+func (s *script) startAgentWithRevocations(options agent.Options, list *revocation.List) {
 	_, err := s.startAgent(options).store.InstallRevocations(list.Signed())
 	s.require(err == nil, "install the agent's list: %v", err)
 }
@@ -67,7 +67,7 @@ func TestAgentWithTheListOfAMinorityActivatesNoServer(t *testing.T) {
 		installRevocations(minorityList, target)
 		target.crash(true)
 		target.start()
-		s.startAgentWithRevocations(repair.Options{PollInterval: 4 * time.Second}, minorityList) // Each poll verifies megabytes.
+		s.startAgentWithRevocations(agent.Options{PollInterval: 4 * time.Second}, minorityList) // Each poll verifies megabytes.
 		s.require(!s.runUntil(6*time.Second, s.isServing(target)), "the server answers clients with the minority's list of version %d", minorityVersion)
 	}
 }
@@ -80,7 +80,7 @@ func TestAgentSavesThePositionOfAServerThatLacksARevocation(t *testing.T) {
 	target.crash(true)
 	target.start()
 	activatePartition([]*server{target}, s.initialMap.GetPartition(s.record.id))
-	s.startAgentWithRevocations(repair.Options{Positions: positions}, confirmed)
+	s.startAgentWithRevocations(agent.Options{Positions: positions}, confirmed)
 	s.writeToAll()
 	expected := target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position.Current
 	s.waitUntil("the agent saves the position", func() bool { return positions[target.ID].Current == expected })
@@ -110,7 +110,7 @@ func TestAgentLogsWhyItActivatesNoServer(t *testing.T) {
 	target.crash(true)
 	target.start()
 	var log strings.Builder
-	s.startAgentWithRevocations(repair.Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}, confirmed)
+	s.startAgentWithRevocations(agent.Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}, confirmed)
 	s.waitUntil("the agent logs the remedy", func() bool { return strings.Contains(log.String(), "cert revoke") })
 }
 
@@ -123,7 +123,7 @@ func TestCommandWithTheListOfAMinorityActivatesNoServer(t *testing.T) {
 	_, err := s.adminStore.InstallRevocations(s.signRevocations(1, unmergeableEntryCount, "other").Signed())
 	s.require(err == nil, "install the administrator's list: %v", err)
 	s.requireSuccess(s.startCommand(func(admin *host) error {
-		repair.CatchUpServers(admin, []cluster.Server{target.Server}) // as cluster apply does
+		agent.CatchUpServers(admin, []cluster.Server{target.Server}) // as cluster apply does
 		return nil
 	}))
 	s.require(!s.isServing(target)(), "the server answers clients without the revocation")

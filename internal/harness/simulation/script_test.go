@@ -11,7 +11,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 var printsTrace = flag.Bool("messages", false, "print every message of the scripted tests")
@@ -95,7 +95,7 @@ func (s *script) startLying(toClients, toAgents strategy) {
 	}
 }
 
-func (s *script) startDefaultAgent() *host { return s.startAgent(repair.Options{}) }
+func (s *script) startDefaultAgent() *host { return s.startAgent(agent.Options{}) }
 
 // link selects requests. A zero field matches all.
 type link struct {

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 const (
@@ -24,17 +24,17 @@ const (
 )
 
 // drawCandidate returns the value of any candidate, or nil to delete the record.
-func (s *simulation) drawCandidate(dispute repair.Dispute) []byte {
+func (s *simulation) drawCandidate(dispute recovery.Dispute) []byte {
 	if dispute.HasChanged {
 		return chooseLowest(dispute)
 	}
-	return drawElement(s.random, append(dispute.Candidates, repair.Candidate{})...).Value
+	return drawElement(s.random, append(dispute.Candidates, recovery.StoredCandidate{})...).Value
 }
 
 var errRecordChanged = errors.New("the record has changed since the choice")
 
 // chooseLowest returns the value of the vouched candidate, if there is one.
-func chooseLowest(dispute repair.Dispute) []byte {
+func chooseLowest(dispute recovery.Dispute) []byte {
 	if len(dispute.Candidates) == 0 {
 		return nil
 	}
@@ -42,7 +42,7 @@ func chooseLowest(dispute repair.Dispute) []byte {
 }
 
 // startSettle settles ids with the value that choose returns.
-func (s *simulation) startSettle(choose func(repair.Dispute) []byte, ids ...wire.RecordID) *command {
+func (s *simulation) startSettle(choose func(recovery.Dispute) []byte, ids ...wire.RecordID) *command {
 	return s.startSettleWithKeys(choose, ids, nil)
 }
 
@@ -53,7 +53,7 @@ type settleStart struct {
 	isInDoubt    bool
 }
 
-func (s *simulation) startSettleWithKeys(choose func(repair.Dispute) []byte, ids, keyedIDs []wire.RecordID) *command {
+func (s *simulation) startSettleWithKeys(choose func(recovery.Dispute) []byte, ids, keyedIDs []wire.RecordID) *command {
 	s.counts[CountRepeatedSettlements] += min(len(s.adminStore.Map().Recovery.ListSuspendedRecords()), 1)
 	starts := map[wire.RecordID]settleStart{}
 	for _, id := range slices.Concat(ids, keyedIDs) {
@@ -62,12 +62,12 @@ func (s *simulation) startSettleWithKeys(choose func(repair.Dispute) []byte, ids
 		starts[owner.id] = settleStart{owner.floor, owner.historyClock, s.isInDoubt(owner)}
 	}
 	return s.startCommand(func(admin *host) error {
-		return repair.Settle(admin, ids, repair.SettleOptions{
+		return recovery.SettleIDs(admin, ids, recovery.SettleOptions{
 			Publish:     membership.NewPublisher(admin, signingKey),
 			KeyedIDs:    keyedIDs,
 			NamesRecord: namesRecord,
 			GetWallTime: func() time.Time { return startOfRun.Add(s.now + s.adminClockOffset) },
-			Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
+			Choose: func(dispute recovery.Dispute, version wire.Version) ([]byte, error) {
 				r, chosen := s.getOwner(dispute.Record), choose(dispute)
 				if dispute.IsForged {
 					s.forgetLostWrites()
@@ -142,7 +142,7 @@ func (s *simulation) isInDoubt(r *record) bool {
 
 // addChoice adds the administrator's choice to the history. It is a blind write only if the record itself is in doubt.
 // Otherwise it explains no lost write: it may replace only a version that settle has reported.
-func (r *record) addChoice(dispute repair.Dispute, choice wire.Version, start settleStart) {
+func (r *record) addChoice(dispute recovery.Dispute, choice wire.Version, start settleStart) {
 	r.choices = append(r.choices, choice)
 	if start.isInDoubt && !dispute.IsValueKnown {
 		r.beginAccess(kindWrite).version = choice

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // storeDirectly leaves a write of r with counter pending on exactly the given servers.
@@ -142,7 +142,7 @@ func (s *script) loseDiskDuringSettle(stoppedTime time.Duration) {
 func TestSettleCountsNoServerThatRestartedMeanwhile(t *testing.T) {
 	s := newUndecidedScript(t)
 	s.agents[0].stop() // Its own read would complete the choice, and rightly activate the record.
-	err := s.waitForCommand(s.startSettle(func(dispute repair.Dispute) []byte {
+	err := s.waitForCommand(s.startSettle(func(dispute recovery.Dispute) []byte {
 		wipeDisks(s.holders[2]) // It may now have an older map than the rest of the cluster.
 		installMap(s.adminStore.Map(), s.holders[2])
 		return chooseLowest(dispute)
@@ -172,8 +172,8 @@ func TestSettleShowsAForgeryAndStoresOnlyTheChoice(t *testing.T) {
 	s.restartAllServers()
 	s.startDefaultAgent()
 	s.waitUntil("the record is undecided", func() bool { return s.lagging[0].isUndecided(s.record) })
-	var candidates []repair.Candidate
-	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+	var candidates []recovery.StoredCandidate
+	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 		candidates = dispute.Candidates
 		return chooseLowest(dispute)
 	}, s.record.id))
@@ -238,7 +238,7 @@ func TestSettleFencesUndecidedAuxiliaryRegisters(t *testing.T) {
 			s.restartWithoutTwoServers(accepted)
 
 			// The production code has to find the record from the ID that status shows.
-			s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+			s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 				if dispute.Record != s.record.id || !dispute.IsValueKnown || len(dispute.Candidates) != 2 {
 					t.Errorf("dispute is %+v, expected the proposed value and the record's current one", dispute)
 				}

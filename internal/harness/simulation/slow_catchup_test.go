@@ -9,7 +9,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -88,7 +88,7 @@ func TestLargeValuesPassASlowLinkInACatchUp(t *testing.T) {
 	s.runFor(time.Second)
 	wipeDisks(s.departing)
 	h := slowHost{s.addHost(pki.RoleRepair, s.adminStore.CloneInMemory())}
-	h.Go(repair.NewAgent(h, repair.Options{}).Run)
+	h.Go(agent.New(h, agent.Options{}).Run)
 	s.requireActivation(2*time.Minute, s.departing)
 }
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // delaySummaries delays the Summarize replies of servers by more than the grace period, and less than the timeout.
@@ -41,7 +41,7 @@ func TestSlowMemberKeepsNoPartitionSuspended(t *testing.T) {
 	s, _ := newDetachedDisksScript(t)
 	s.recoverWithoutResuming()
 	s.delaySummaries(s.servers[9])
-	s.requireSuccess(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	s.requireSuccess(s.startCommand(func(admin *host) error { return recovery.CheckReturnedDisks(admin) }))
 }
 
 func TestClosingEpochWaitsForTheSummariesOfASlowMember(t *testing.T) {

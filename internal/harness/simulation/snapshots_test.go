@@ -9,7 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -23,7 +23,7 @@ func (s *script) writeAndStopAgent(agent *host) wire.Version {
 }
 
 func TestInterruptedCompactionHidesNoOldDisk(t *testing.T) {
-	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 	restored := s.servers[2:10]
 	s.segmentBytes = 2000
 	s.restartAllServers()
@@ -45,7 +45,7 @@ func TestInterruptedCompactionHidesNoOldDisk(t *testing.T) {
 }
 
 func TestStorageFailureAtTheLastPollHidesNoOldDisk(t *testing.T) {
-	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 	restored := s.servers[2:10]
 	s.writeToAll()
 	takeSnapshots(restored...)
@@ -71,7 +71,7 @@ func TestLastingReadErrorsHideNoOldDisk(t *testing.T) {
 	for _, isOld := range []bool{false, true} {
 		t.Run(fmt.Sprint("old disks: ", isOld), func(t *testing.T) {
 			s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2})
-			options, restored := repair.Options{Positions: positionTable{}}, s.servers[2:10]
+			options, restored := agent.Options{Positions: positionTable{}}, s.servers[2:10]
 			s.lagging = s.servers[:2]
 			agent := s.startAgent(options)
 			s.runFor(time.Second)
@@ -100,7 +100,7 @@ func TestFirstSnapshotReplacesNoSavedPosition(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			s := newDefaultSizeScript(t)
 			restored := s.servers[2:10]
-			s.startAgent(repair.Options{Positions: positionTable{}})
+			s.startAgent(agent.Options{Positions: positionTable{}})
 			s.writeToAll()
 			takeSnapshots(restored...)
 			for range 3 { // Each map raises the manifest's generation.
@@ -152,9 +152,9 @@ func TestNewBootIDHidesNoMemoryImage(t *testing.T) {
 			s, positions := newDefaultSizeScript(t), positionTable{}
 			restored := s.servers[:8]
 			s.writeToAll()
-			agent := s.startAgent(repair.Options{Positions: positions})
+			first := s.startAgent(agent.Options{Positions: positions})
 			s.runFor(time.Second)
-			outage := s.interruptLink(refuseMessage, link{from: agent})
+			outage := s.interruptLink(refuseMessage, link{from: first})
 			s.runFor(time.Second)
 			s.publishMap(s.initialMap.Servers)
 			installMap(s.publishMap(s.initialMap.Servers), s.servers[:10]...) // The skipped epoch changes the boot ID.
@@ -164,8 +164,8 @@ func TestNewBootIDHidesNoMemoryImage(t *testing.T) {
 				positions[server.ID] = position
 			}
 			if s.removeRule(outage); restartsAgent {
-				agent.stop()
-				s.startAgent(repair.Options{Positions: positions})
+				first.stop()
+				s.startAgent(agent.Options{Positions: positions})
 			}
 			s.requireNever("a restored server answers clients", s.isServing(restored...))
 		})
@@ -181,14 +181,14 @@ func TestMemoryImageOfAReplacedDirectoryStopsServing(t *testing.T) {
 		position.Current.DirectoryID++
 		positions[server.ID] = position
 	}
-	s.startAgent(repair.Options{Positions: positions})
+	s.startAgent(agent.Options{Positions: positions})
 	s.runFor(time.Second)
 	s.requireNever("a restored server answers clients", s.isServing(restored...))
 }
 
 func TestEndOfReadErrorsMakesNoDiskOld(t *testing.T) {
 	s := newDefaultSizeScript(t)
-	s.startAgent(repair.Options{Positions: positionTable{}})
+	s.startAgent(agent.Options{Positions: positionTable{}})
 	latest := s.writeToAll()
 	s.skipsMaintenance = true
 	for _, server := range s.servers[:10] {
@@ -207,7 +207,7 @@ func TestEndOfReadErrorsMakesNoDiskOld(t *testing.T) {
 func TestMaskedOldDiskHidesNoLaterOldDisk(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	restored := s.servers[2:10]
-	s.startAgent(repair.Options{Positions: positionTable{}})
+	s.startAgent(agent.Options{Positions: positionTable{}})
 	latest := s.writeToAll()
 	takeSnapshots(restored...)
 	for range 8 { // Maps and writes advance the position, and a catch-up repeats only the last of each.

@@ -8,7 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // These tests script the schedules of seeds that stalled at 5295b29, because any change of the simulator gives a seed another one.
@@ -22,7 +22,7 @@ func TestUndecidedRecordsAreReportedSoonDespiteASilentMember(t *testing.T) {
 	s.addInterruptedWrites(undecidedCount)
 	s.interruptLink(dropMessage, link{to: s.holders[:1]})
 	s.restartAllServers()
-	s.startAgent(repair.Options{PageSize: 1, PollInterval: time.Second})
+	s.startAgent(agent.Options{PageSize: 1, PollInterval: time.Second})
 	isReported := func() bool { return len(s.listReportedIDs()) == undecidedCount && s.isServing(s.servers[0])() }
 	startedAt := s.now
 	s.runUntil(progressTimeout, isReported)

@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // addInterruptedWrites adds count records above s.record. After a restart, none can be decided without the servers in s.liars.
@@ -27,7 +27,7 @@ func TestFailedPassesDoNotProlongTheActivationOfAPartition(t *testing.T) {
 			s.interruptLink(refuseMessage, link{to: s.liars})
 			s.restartAllServers()
 			outage := s.interruptLink(refuseMessage, link{kinds: []wire.Kind{kind}})
-			s.startAgent(repair.Options{PageSize: 1})
+			s.startAgent(agent.Options{PageSize: 1})
 			s.runFor(50 * time.Second)
 			s.removeRule(outage)
 			s.waitUntil("the record without an interrupted write is active", s.isServing(s.lagging[0]))
@@ -47,7 +47,7 @@ func TestDecidedRecordDoesNotWaitForUndecidedOnes(t *testing.T) {
 		return m.server == s.liars[0] && !isReadable
 	})
 	s.restartAllServers()
-	s.startAgent(repair.Options{PageSize: 1})
+	s.startAgent(agent.Options{PageSize: 1})
 	target := s.lagging[0]
 	s.require(s.runUntil(3*observationTime, func() bool { return target.isUndecided(s.record) }), "timeout until the record is undecided")
 

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 func (s *script) isSuspended() bool {
@@ -21,7 +21,7 @@ func (s *script) isSuspended() bool {
 }
 
 // failSettle runs a settle of id whose Stores of new versions reach only the given servers.
-func (s *script) failSettle(choose func(repair.Dispute) []byte, id wire.RecordID, to ...*server) {
+func (s *script) failSettle(choose func(recovery.Dispute) []byte, id wire.RecordID, to ...*server) {
 	s.t.Helper()
 	settle := s.startSettle(choose, id)
 	s.addRule(refuseMessage, func(m message) bool {
@@ -33,7 +33,7 @@ func (s *script) failSettle(choose func(repair.Dispute) []byte, id wire.RecordID
 
 func TestWritesOfAFailedSettleDoNotReturnAfterTheRerun(t *testing.T) {
 	for name, c := range map[string]struct {
-		choose                                         func(repair.Dispute) []byte
+		choose                                         func(recovery.Dispute) []byte
 		isAbsent, hasLiar, isChainFence, awaitsCatchUp bool
 	}{
 		"a choice":                          {choose: chooseLowest},
@@ -111,7 +111,7 @@ func TestSettleKeepsAWriteFromJustBeforeItsSuspension(t *testing.T) {
 	s := newUndecidedScript(t)
 	s.agents[0].stop()
 	var acknowledged wire.Version
-	err := s.waitForCommand(s.startSettle(func(repair.Dispute) []byte {
+	err := s.waitForCommand(s.startSettle(func(recovery.Dispute) []byte {
 		if acknowledged.IsZero() {
 			acknowledged = s.storeDirectly(s.record, 3, 0, s.servers[:9]...)
 			s.storeDirectly(s.record, 4, 0, s.holders[:2]...)

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // run is a random workload and fault schedule on a simulation.
@@ -18,7 +18,7 @@ import (
 type run struct {
 	*simulation
 	duration     time.Duration // of the fault phase
-	agentOptions repair.Options
+	agentOptions agent.Options
 	clients      []*host
 	operations   []*execution // the clients'
 	// isFaulty is false once the fault phase has ended, which cancels the faults that are still scheduled.
@@ -56,7 +56,7 @@ func (s *simulation) drawRun() *run {
 	if s.drawBool(0.1) {
 		r.maxLostDiskCount = len(s.servers)
 	}
-	r.agentOptions = repair.Options{
+	r.agentOptions = agent.Options{
 		PollInterval:        drawElement(s.random, 200*time.Millisecond, time.Second, time.Second, 2*time.Second),
 		AntiEntropyInterval: drawElement(s.random, 500*time.Millisecond, 3*time.Second, 10*time.Second, 10*time.Second),
 		AbandonedWriteAge:   drawElement(s.random, time.Millisecond, time.Millisecond, time.Second, 0),

@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // standbyCount servers are outside the first map. The first replaces a server
@@ -96,9 +96,9 @@ func (s *simulation) addClient() *host {
 	return s.startWorkstation(s.addHost(pki.RoleClient, cluster.NewMemoryStore(s.initialMap)))
 }
 
-func (s *simulation) startAgent(options repair.Options) *host {
+func (s *simulation) startAgent(options agent.Options) *host {
 	h := s.addHost(pki.RoleRepair, cluster.NewMemoryStore(s.initialMap))
-	h.agent = repair.NewAgent(h, options)
+	h.agent = agent.New(h, options)
 	h.Go(h.agent.Run)
 	s.agents = append(s.agents, h)
 	return h

@@ -3,9 +3,9 @@ package simulation
 import (
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 // A listing marks a record as incomplete if it omits some of its pending versions.
@@ -80,5 +80,5 @@ func TestRecoverCountsNoIncompleteRecordOfAnActivePartitionAsASource(t *testing.
 		bootID := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
 		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{BootID: bootID, Undecided: []wire.RecordID{s.record.id}}})
 	}
-	s.requireVerdict(repair.RecoverOptions{IsDryRun: true}, repair.VerdictMayBeStale, highest)
+	s.requireVerdict(recovery.RecoverOptions{IsDryRun: true}, recovery.VerdictMayBeStale, highest)
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func TestUndecidableRecordsDoNotDelayTheirPartition(t *testing.T) {
@@ -27,7 +27,7 @@ func TestUndecidableRecordsDoNotDelayTheirPartition(t *testing.T) {
 }
 
 func TestOldDisksWithUndecidedRecordsCatchUp(t *testing.T) {
-	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
 	restored := s.holders[:2]
 	for _, server := range restored {
 		server.crash(false)

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // In these scripts, original disks return during a suspension, and something other than a recovery reaches them first.
@@ -61,15 +62,15 @@ func TestReturnedDisksDisputeAHigherRestoredVersion(t *testing.T) {
 func TestSilentMemberKeepsAPartitionSuspended(t *testing.T) {
 	s, returned, _ := newUnreadCopiesScript(t)
 	s.interruptLink(refuseMessage, link{to: returned})
-	err := s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	err := s.waitForCommand(s.startCommand(func(admin *host) error { return recovery.CheckReturnedDisks(admin) }))
 	s.require(err != nil, "a restore may end the suspension")
-	_, err = s.runRecover(repair.RecoverOptions{})
+	_, err = s.runRecover(recovery.RecoverOptions{})
 	s.require(err != nil && s.adminStore.Map().Recovery.IsPartitionSuspended(0), "recover returned %v, expected an error and a suspended partition", err)
 }
 
 func TestUnreadCopiesOutlastTheSuspension(t *testing.T) {
 	s, returned, detached := newUnreadCopiesScript(t)
-	_, err := s.runRecover(repair.RecoverOptions{IgnoredIDs: []string{returned[0].ID, returned[1].ID}})
+	_, err := s.runRecover(recovery.RecoverOptions{IgnoredIDs: []string{returned[0].ID, returned[1].ID}})
 	s.require(err == nil, "recover failed: %v", err)
 	s.startDefaultAgent()
 	s.runFor(observationTime)
@@ -88,7 +89,7 @@ func TestAgentActivatesNoUnreadCopyAsUndecided(t *testing.T) {
 func TestRecoverActivatesNoReturnedDiskBeforeTheDispute(t *testing.T) {
 	s, returned, _ := newUnreadCopiesScript(t)
 	s.interruptLink(refuseMessage, link{to: s.servers[2:], kinds: []wire.Kind{wire.KindActivate}})
-	_, err := s.runRecover(repair.RecoverOptions{})
+	_, err := s.runRecover(recovery.RecoverOptions{})
 	s.require(err != nil && returned[0].getPartitionState(0) == wire.StateIncomplete, "recover returned %v, expected an error and an incomplete member", err)
 }
 
@@ -131,10 +132,10 @@ func TestUnreadableCopiesOnReturnedDisksAwaitARecovery(t *testing.T) {
 	restartWithReadErrors(returned, syscall.EIO)
 	s.startDefaultAgent()
 	s.runFor(observationTime)
-	err := s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	err := s.waitForCommand(s.startCommand(func(admin *host) error { return recovery.CheckReturnedDisks(admin) }))
 	s.require(err != nil, "a restore may end the suspension")
-	_, err = s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
-	s.require(errors.Is(err, repair.ErrReadErrors), "recover returned %v, expected ErrReadErrors", err)
+	_, err = s.runRecover(recovery.RecoverOptions{AllowsMissingRecords: true})
+	s.require(errors.Is(err, recovery.ErrReadErrors), "recover returned %v, expected ErrReadErrors", err)
 	restartWithReadErrors(returned, nil)
 	summary := s.recoverWithoutResuming()
 	s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
@@ -145,7 +146,7 @@ func TestUnreadableCopiesOnReturnedDisksAwaitARecovery(t *testing.T) {
 func TestAdministratorCanDiscardUnreadableCopiesOnReturnedDisks(t *testing.T) {
 	s, returned, _ := newUnreadCopiesScript(t)
 	restartWithReadErrors(returned, syscall.EIO)
-	_, err := s.runRecover(repair.RecoverOptions{DiscardsUnreadable: true})
+	_, err := s.runRecover(recovery.RecoverOptions{DiscardsUnreadable: true})
 	s.require(err == nil, "recover failed: %v", err)
 	s.requireRecovery(wire.Version{})
 }
@@ -230,7 +231,7 @@ func TestPendingVersionsOnReturnedDisksAwaitARecovery(t *testing.T) {
 	restoreSnapshots(returned...)
 	s.startDefaultAgent()
 	s.runFor(observationTime)
-	err := s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	err := s.waitForCommand(s.startCommand(func(admin *host) error { return recovery.CheckReturnedDisks(admin) }))
 	s.require(err != nil, "a restore may end the suspension")
 	s.recoverWithoutResuming()
 	s.resumePartitions()
@@ -255,7 +256,7 @@ func TestChangeActivatesNoUnreadCopy(t *testing.T) {
 	s, returned, _ := newUnreadCopiesScript(t)
 	s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindRead}}) // The record stays undecided.
 	s.requireSuccess(s.startCommand(func(admin *host) error {
-		repair.CatchUpServers(admin, s.initialMap.Servers[:1])
+		agent.CatchUpServers(admin, s.initialMap.Servers[:1])
 		return nil
 	}))
 	s.require(returned[0].getPartitionState(0) == wire.StateIncomplete, "the catch-up of a membership change has activated the partition")

@@ -9,9 +9,10 @@ import (
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/daemon"
 	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/scan"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -28,7 +29,7 @@ func (f fixture) newAbandonedWrites() *abandonedWrites {
 	a.connection, _ = f.connectAdmin()
 	var records []wire.RecordID
 	var err error
-	a.connection.RunTask(func() { records, err = repair.NewReplicator(a.connection).ListPartition(0, operationTimeout) })
+	a.connection.RunTask(func() { records, err = scan.NewReplicator(a.connection).ListPartition(0, operationTimeout) })
 	f.requireSuccess(err)
 	a.record = records[0]
 	a.slot = f.placeInSharedBallot(a.connection, a.record, wire.Version{Counter: 2, UnixNano: 1})
@@ -58,7 +59,7 @@ func (a *abandonedWrites) storeVersions(process *devcluster.Process, label strin
 
 // waitUntilRemoved runs an agent with a short AbandonedWriteAge until it has removed expectedCount copies.
 func (a *abandonedWrites) waitUntilRemoved(expectedCount int) {
-	agent := repair.NewAgent(a.connection, repair.Options{AntiEntropyInterval: time.Second, AbandonedWriteAge: time.Second})
+	agent := agent.New(a.connection, agent.Options{AntiEntropyInterval: time.Second, AbandonedWriteAge: time.Second})
 	a.connection.Go(agent.Run)
 	a.waitUntil(func() (err error) {
 		a.connection.RunTask(func() {

@@ -12,13 +12,13 @@ import (
 
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/monitor"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // daemon gives other goroutines access to a running agent.
 type daemon struct {
 	*Connection
-	agent     *repair.Agent
+	agent     *agent.Agent
 	positions *positionFile
 }
 
@@ -34,7 +34,7 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 		return err
 	}
 	positions := openPositionFile(configuration.StateDirectory, logger)
-	agent := repair.NewAgent(connection, repair.Options{Logger: logger, Positions: positions})
+	agent := agent.New(connection, agent.Options{Logger: logger, Positions: positions})
 	d := &daemon{Connection: connection, agent: agent, positions: positions}
 	d.Go(d.agent.Run)
 	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
@@ -54,7 +54,7 @@ func (d *daemon) checkReady() error {
 	return errors.Join(d.Credentials.CheckUsable(now, d.Store().IsRevoked), d.positions.checkSaved(now))
 }
 
-func (d *daemon) getReport() (report repair.Report) {
+func (d *daemon) getReport() (report agent.Report) {
 	d.RunTask(func() { report = d.agent.GetReport() })
 	return report
 }

@@ -17,7 +17,7 @@ import (
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/daemon"
 )
 
@@ -118,7 +118,7 @@ func (f fixture) connectAdmin() (*daemon.Connection, config.Client) {
 }
 
 // fetchReport asks the first agent, with a client's certificate.
-func (f fixture) fetchReport() repair.Report {
+func (f fixture) fetchReport() agent.Report {
 	f.Helper()
 	client, err := config.LoadClient(f.ClientConfigPath())
 	f.requireSuccess(err)

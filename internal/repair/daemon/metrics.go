@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 var (
@@ -41,7 +41,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendCounter := func(metric *prometheus.Desc, value uint64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(metric, prometheus.CounterValue, float64(value), labels...)
 	}
-	var statistics repair.Statistics
+	var statistics agent.Statistics
 	var belowQuorumCount int
 	c.RunTask(func() { statistics, belowQuorumCount = c.agent.GetStatistics(), c.agent.CountPartitionsBelowQuorum() })
 	sendGauge(agentsMetric, statistics.AgentCount)

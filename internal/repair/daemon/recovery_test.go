@@ -16,8 +16,8 @@ import (
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
+	"pickett.example/maskstore/internal/repair/scan"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
@@ -235,7 +235,7 @@ func TestEndlessListingsBlockNeitherCatchUpNorExport(t *testing.T) {
 	var listed []wire.RecordID
 	for partition := range uint32(2) {
 		var records []wire.RecordID
-		connection.RunTask(func() { records, err = repair.NewReplicator(connection).ListPartition(partition, operationTimeout) })
+		connection.RunTask(func() { records, err = scan.NewReplicator(connection).ListPartition(partition, operationTimeout) })
 		f.requireSuccess(err)
 		listed = append(listed, records...)
 	}

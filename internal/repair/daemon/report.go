@@ -16,7 +16,7 @@ import (
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
@@ -52,7 +52,7 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 }
 
 // FetchReport returns the report of the repair agent with the given ID and address.
-func FetchReport(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server) (report repair.Report, err error) {
+func FetchReport(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server) (report agent.Report, err error) {
 	client := distribution.AgentClient{Credentials: credentials, Store: store}
 	body, err := client.SendRequest(ctx, agent, http.MethodGet, reportPath, nil)
 	if err != nil {

@@ -1,0 +1,308 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/scan"
+	"pickett.example/maskstore/internal/repair/task"
+	"pickett.example/maskstore/internal/repair/verdict"
+)
+
+// restartTimeout is how long a server may be silent before a recovery names it.
+const restartTimeout = 5 * time.Second
+
+// partitionRecovery is the recovery of one partition.
+type partitionRecovery struct {
+	*groupSurvey
+	recovery *recovery
+	outcomes []*recordOutcome // ascending by record
+
+	inactive           quorum.Set // members on which the partition is not active
+	failed             quorum.Set // members that did not store a record
+	isUnproven         bool
+	unvouchedPageCount int
+}
+
+type recordOutcome struct {
+	record   wire.RecordID
+	version  wire.Version
+	verdict  Verdict
+	inactive quorum.Set // members on which the record is not active
+	ahead    quorum.Set // those of them that may have a dropped version
+	// outranksOthers means that servers list older values in higher ballots, so version needs a new ballot.
+	outranksOthers bool
+	// claims are the highest versions that the servers list, if the verdict is VerdictUndecided.
+	claims []wire.Version
+}
+
+// needsVerdict reports whether this run judges a record or partition that is not active on the members in inactive.
+func (p *partitionRecovery) needsVerdict(inactive quorum.Set) bool {
+	return inactive != 0 || p.hasUnreadCopies(p.partition)
+}
+
+func (p *partitionRecovery) mayBeStale(outcome *recordOutcome) bool {
+	return p.needsVerdict(outcome.inactive) && outcome.verdict == VerdictMayBeStale
+}
+
+// recoverPage recovers the records from cursor to end, which is as far as every server's page reaches.
+func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID, err error) {
+	pages := p.listAllPages(cursor)
+	if err := p.checkPages(pages); err != nil {
+		return end, err
+	}
+	end = verdict.LastRecordID
+	for _, page := range pages {
+		if page != nil && verdict.GetListingEnd(page).Compare(end) < 0 {
+			end = verdict.GetListingEnd(page)
+		}
+	}
+	reread, err := p.rereadTruncatedRecords(pages, end)
+	if err != nil {
+		return end, err
+	}
+	var outcomes []*recordOutcome
+	makesProgress := end == verdict.LastRecordID
+	for record := range verdict.IterateRecords(pages, end) {
+		outcome := p.judgeRecord(record, getCopies(pages, record), reread[record])
+		outcomes, makesProgress = append(outcomes, outcome), makesProgress || !outcome.version.IsZero()
+	}
+	if !makesProgress {
+		if p.unvouchedPageCount++; p.unvouchedPageCount*scan.DefaultPageSize > p.recovery.maxUndecidedCount {
+			ids := p.selectIDs(func(index int) bool { return pages[index] != nil && verdict.GetListingEnd(pages[index]) == end })
+			return end, fmt.Errorf("%w: %d pages from %s had no record that %d servers hold; "+
+				"these are the last copies unless they are forged, so keep them, and restore a backup into a new cluster",
+				errOversized, p.unvouchedPageCount, strings.Join(ids, ", "), p.Vouch)
+		}
+	}
+	if p.isUnproven || slices.ContainsFunc(outcomes, p.mayBeStale) {
+		if err := p.checkReadErrors(pages); err != nil {
+			return end, err
+		}
+		if err := p.requireGeneration(); err != nil {
+			return end, err
+		}
+	}
+	p.outcomes = append(p.outcomes, outcomes...)
+	return end, task.RunEach(p.recovery.copySlots, outcomes, func(outcome *recordOutcome) error {
+		if !p.needsVerdict(outcome.inactive) {
+			return nil
+		}
+		return p.recoverRecord(outcome, getCopies(pages, outcome.record))
+	})
+}
+
+// listAllPages asks the silent servers again, unless they have already failed a partition.
+// One that is merely restarting must not be named, because an administrator may then give up its copies.
+func (p *partitionRecovery) listAllPages(cursor wire.RecordID) []*wire.Reply {
+	isUnnamed := func(id string) bool { return !slices.Contains(p.recovery.summary.BlockingIDs, id) }
+	for deadline := p.env.Now() + restartTimeout; ; p.admitLateServers() {
+		pages := p.listPages(cursor, p.PageSize, nil)
+		if !slices.ContainsFunc(p.findSilentIDs(pages), isUnnamed) || p.env.Now() >= deadline || p.env.Err() != nil || p.env.Store().Map() != p.clusterMap {
+			return pages
+		}
+		task.Sleep(p.env, remote.SilenceTimeout)
+	}
+}
+
+// admitLateServers sends the map to the group again, and lets the servers list their copies that missed the survey's start.
+func (p *partitionRecovery) admitLateServers() {
+	for index, reply := range p.ExchangeMapsWithRequired(p.servers, p.recovery.options.isRequired) {
+		id := p.servers[index].ID
+		if _, takesPart := p.bootIDs[id]; reply != nil && !takesPart && !slices.Contains(p.recovery.options.IgnoredIDs, id) {
+			p.hasRestarted[id] = true
+			p.lists[id] = &serverList{version: reply.Control.RevocationVersion}
+		}
+	}
+}
+
+func (p *partitionRecovery) findSilentIDs(pages []*wire.Reply) []string {
+	return p.selectIDs(func(index int) bool {
+		return pages[index] == nil && !slices.Contains(p.recovery.options.IgnoredIDs, p.servers[index].ID)
+	})
+}
+
+// checkPages returns an error unless the servers that answered allow a recovery.
+func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
+	options := p.recovery.options
+	if silentIDs := p.findSilentIDs(pages); len(silentIDs) > 0 {
+		p.recovery.addBlockingServers(silentIDs)
+		return fmt.Errorf("no answer from %s, whose copies may be the newest", strings.Join(silentIDs, ", "))
+	}
+	var survivors verdict.Tally
+	memberCount := 0
+	for member, page := range pages[:p.GroupSize] {
+		if page == nil {
+			continue
+		}
+		memberCount++
+		if survivors.Add(page.State, true); page.State != wire.StateActive {
+			p.inactive.Add(member)
+		}
+		if !p.isParticipant(member) {
+			p.failed.Add(member)
+		}
+	}
+	if memberCount < p.WriteQuorum {
+		return fmt.Errorf("%w: %d members are not ignored, expected at least %d", scan.ErrNoWriteQuorum, memberCount, p.WriteQuorum)
+	}
+	if survivorCount := survivors.ActiveCount + survivors.RecoveringCount; survivorCount < p.Vouch && !options.AllowsMissingRecords {
+		return cmp.Or(p.checkReadErrors(pages), fmt.Errorf("%w: %d, expected at least %d", ErrTooFewSurvivors, survivorCount, p.Vouch))
+	}
+	isProven := p.getSourceRule().IsEnough(survivors)
+	if !isProven && (verdict.SourceRule{Thresholds: p.Thresholds, AllowsRecovering: true}).IsEnough(survivors) && !options.AllowsMissingRecords {
+		return ErrUncheckedSurvivors
+	}
+	p.isUnproven = p.isUnproven || !isProven || p.awaitsRestore() && p.needsVerdict(p.inactive)
+	return nil
+}
+
+// checkReadErrors applies where too few sources exclude the versions that pages lack.
+func (p *partitionRecovery) checkReadErrors(pages []*wire.Reply) error {
+	if ids := p.findUnreadableIDs(pages); len(ids) > 0 && !p.recovery.options.DiscardsUnreadable {
+		return fmt.Errorf("%w on %s", ErrReadErrors, strings.Join(ids, ", "))
+	}
+	return nil
+}
+
+// judgeRecord selects the version from c. The verdict needs only states and highest versions, which reread has unless it is nil.
+func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) *recordOutcome {
+	outcome := &recordOutcome{record: record, version: p.findHighestVouched(c)}
+	if reread != nil {
+		c = reread
+	}
+	for member, entry := range c[:p.GroupSize] {
+		if entry == nil || entry.State == wire.StateActive {
+			continue
+		}
+		if outcome.inactive.Add(member); c.mayHaveDroppedVersion(member, outcome.version) {
+			outcome.ahead.Add(member)
+		}
+	}
+	if p.awaitsRestore() && p.needsVerdict(outcome.inactive) {
+		c, outcome.outranksOthers = p.omitOutrankedVersions(c.withoutSources(), outcome.version)
+	}
+	outcome.verdict = p.judgeVersion(c, outcome.version)
+	if outcome.verdict == VerdictUndecided {
+		for _, entry := range c {
+			outcome.claims = append(outcome.claims, verdict.ListVersions(entry, 1)...)
+		}
+	}
+	return outcome
+}
+
+// recoverRecord copies the record to the members that lack it, or leaves it undecided if that fails.
+func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) error {
+	record, version := outcome.record, outcome.version
+	selected, isFound := p.fetchCopy(c, record, version)
+	if !isFound {
+		outcome.verdict = VerdictUndecided
+	}
+	p.recovery.values.AddSample(selected.Value)
+	if outcome.verdict != VerdictUndecided && !p.recovery.options.IsDryRun {
+		if holders, err := p.copyToGroup(outcome, c, selected); err != nil {
+			outcome.verdict = VerdictUndecided
+		} else {
+			p.failed |= outcome.inactive &^ holders
+		}
+	}
+	if err := p.env.Err(); err != nil {
+		return err // The requests above ended early, so the verdict means nothing.
+	}
+	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !conditional.IsAuxiliary(version) {
+		return p.recovery.options.ReportRecord(RecoveredRecord{
+			Record: record, Verdict: outcome.verdict, Version: version, Value: selected.Value,
+			HolderIDs: p.selectIDs(func(index int) bool { return !version.IsZero() && c.lists(index, version) }),
+			DisputerIDs: p.selectIDs(func(index int) bool {
+				return c[index] != nil && !verdict.Covers(&wire.ListEntry{Committed: version}, c[index])
+			}),
+		})
+	}
+	return nil
+}
+
+// copyToGroup commits selected, or a version that adopts it, and returns the members that hold the result.
+func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, selected remote.Copy) (holders quorum.Set, err error) {
+	if !p.clusterMap.UsesBallots() {
+		return p.storeOnGroup(c, outcome.record, selected)
+	}
+	if !p.isKnownStable(c, selected.Version) || outcome.outranksOthers {
+		rule := p.getSourceRule().ExcludesHigherVersions
+		if outcome.verdict == VerdictMayBeStale {
+			rule = p.listsNoNewerVersion
+		}
+		if selected, err = p.chooseInNewBallot(outcome.record, selected, rule); err != nil {
+			return 0, err
+		}
+	}
+	return p.installOnGroup(c, outcome.record, selected), nil
+}
+
+// addActivations counts the outcomes, and adds the partition to the activations of the members that have every record.
+func (p *partitionRecovery) addActivations() error {
+	counts, summary := map[Verdict]int{}, &p.recovery.summary
+	for _, outcome := range p.outcomes {
+		if p.needsVerdict(outcome.inactive) && (outcome.verdict == VerdictUndecided || !conditional.IsAuxiliary(outcome.version)) {
+			counts[outcome.verdict]++
+		}
+	}
+	if counts[VerdictUndecided] > p.recovery.maxUndecidedCount {
+		return fmt.Errorf("%w: %d, expected at most %d", errOversized, counts[VerdictUndecided], p.recovery.maxUndecidedCount)
+	}
+	summary.CurrentCount += counts[VerdictCurrent]
+	summary.MayBeStaleCount += counts[VerdictMayBeStale]
+	summary.UndecidedCount += counts[VerdictUndecided]
+	if summary.RecoveredPartitionCount++; p.isUnproven {
+		summary.UnprovenPartitionCount++
+	}
+	p.recovery.addFailedServers(p.selectIDs(p.failed.Contains))
+	p.addConfirmations()
+	for member, server := range p.clusterMap.GetGroup(p.partition) {
+		if p.addDisputes(member, server); p.failed.Contains(member) {
+			continue
+		}
+		activation := cmp.Or(p.recovery.activations[server], &wire.ControlRequest{})
+		p.extendActivation(activation, member)
+		if len(activation.Partitions)+len(activation.Decided) > 0 {
+			p.recovery.activations[server] = activation
+		}
+	}
+	return nil
+}
+
+func (p *partitionRecovery) extendActivation(activation *wire.ControlRequest, member int) {
+	isPartitionInactive := p.inactive.Contains(member)
+	if isPartitionInactive {
+		activation.Partitions = append(activation.Partitions, p.partition)
+	}
+	for _, outcome := range p.outcomes {
+		switch isUndecided := outcome.verdict == VerdictUndecided || outcome.ahead.Contains(member); {
+		case isPartitionInactive && isUndecided:
+			activation.Undecided = append(activation.Undecided, outcome.record)
+		case !isPartitionInactive && !isUndecided && outcome.inactive.Contains(member):
+			activation.Decided = append(activation.Decided, outcome.record)
+		}
+	}
+}
+
+// addDisputes makes a member of a suspended partition no source for the undecided records. A vote would otherwise
+// decide them, among members that an earlier recovery has activated without data, or that run on old disks.
+func (p *partitionRecovery) addDisputes(member int, server uint16) {
+	if !p.clusterMap.Recovery.IsPartitionSuspended(p.partition) || slices.Contains(p.recovery.options.IgnoredIDs, p.servers[member].ID) {
+		return
+	}
+	for _, outcome := range p.outcomes {
+		if outcome.verdict == VerdictUndecided && p.needsVerdict(outcome.inactive) {
+			dispute := cmp.Or(p.recovery.disputes[server], &wire.ControlRequest{})
+			dispute.Undecided = append(dispute.Undecided, outcome.record)
+			p.recovery.disputes[server] = dispute
+		}
+	}
+}

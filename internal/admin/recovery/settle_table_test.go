@@ -1,0 +1,54 @@
+package recovery
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestSettledTableKeepsProvenOutcomesBesideAFullForgedTable(t *testing.T) {
+	now, settled := time.Unix(1e9, 0), wire.Version{Counter: firstSettledNumber, UnixNano: 1}
+	const evictedOffset = 1 << 20
+	encodeTable := func(firstID, count, counter uint64) []byte {
+		var table requesttable.Table
+		for index := range count {
+			etag := wire.Version{Counter: counter, Sequence: index + 1}
+			table.Entries = append(table.Entries, requesttable.NewEntry(firstID+index, now, requesttable.Applied, etag))
+		}
+		table.Evicted.AddEntry(new(requesttable.NewEntry(evictedOffset+firstID, now, requesttable.Conflict, settled)))
+		return table.Encode()
+	}
+	built := buildSettledTable([]StoredCandidate{
+		{table: []byte("malformed")},
+		{table: encodeTable(1000, requesttable.MaxEntryCount, math.MaxUint64)},
+		{table: encodeTable(1, 101, 1)},
+		{table: encodeTable(1, 100, 1), isStable: true},
+	}, settled, now)
+
+	table, err := requesttable.Decode(built.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for id, expected := range map[uint64]requesttable.Outcome{
+		1: requesttable.Applied, 100: requesttable.Applied, 101: requesttable.Unknown, 2000: requesttable.Unknown,
+	} {
+		if entry, isFound := table.FindEntry(id); !isFound || entry.Outcome != expected {
+			t.Errorf("request %d has the entry %+v, expected the outcome %d", id, entry, expected)
+		}
+	}
+	// Request 1000 exceeds the entries, and the others were evicted before.
+	for id, expected := range map[uint64]requesttable.Outcome{
+		1000: requesttable.Unknown, evictedOffset + 1: requesttable.Conflict, evictedOffset + 1000: requesttable.Unknown,
+	} {
+		if outcome, isFound := table.Evicted.FindOutcome(id, now); !isFound || outcome != expected {
+			t.Errorf("FindOutcome(%d) returned %d and %t, expected the outcome %d", id, outcome, isFound, expected)
+		}
+	}
+	table.EvictEntries(now.Add(2*requesttable.Retention), requesttable.MaxEntryCount)
+	if table.Horizon != settled.Position() {
+		t.Errorf("the horizon is %v after the eviction of forged entries, expected %v", table.Horizon, settled.Position())
+	}
+}

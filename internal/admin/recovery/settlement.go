@@ -1,0 +1,252 @@
+// Package recovery has the administrator's Settle and Recover, which decide what too few sources are left to decide.
+// Only Settle and DescribeRecord use the secrets, to present values and to encrypt the administrator's choice.
+package recovery
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+)
+
+// candidateIDBytes of a value's digest identify a candidate. The text of a version cannot,
+// because a forger can give another value the same text.
+const candidateIDBytes = 16
+
+var (
+	errNoChoice = errors.New("run the command again with --choose CANDIDATE or --delete")
+	errChanged  = errors.New("a client may have written it while the command ran; check the candidates, and choose again")
+	errOtherKey = errors.New("the value names another record's key")
+	errNoKey    = errors.New("the value is a deletion without a key")
+)
+
+// Choice is what the administrator wants stored. The zero Choice only shows the candidates.
+type Choice struct {
+	CandidateIDs []string // at most one for each record
+	IsDeletion   bool
+	Writer       string // the administrator's ID
+	// DiscardsUnreadable permits a choice despite repair.Dispute.UnreadableIDs.
+	DiscardsUnreadable bool
+}
+
+// resolveFor returns the choice that applies to dispute.
+func (c Choice) resolveFor(dispute Dispute) Choice {
+	if dispute.KeepsValue {
+		c.CandidateIDs, c.IsDeletion = []string{getCandidateID(dispute.Current)}, dispute.Current.ETag().IsZero()
+	}
+	return c
+}
+
+func (c Choice) checkReadErrors(dispute Dispute) error {
+	if len(dispute.UnreadableIDs) > 0 && !c.DiscardsUnreadable {
+		return fmt.Errorf("%w on %s", ErrReadErrors, strings.Join(dispute.UnreadableIDs, ", "))
+	}
+	return nil
+}
+
+func (c Choice) namesVouched(candidate Candidate) bool {
+	return candidate.IsVouched && slices.Contains(c.CandidateIDs, candidate.ID)
+}
+
+// Settlement is the outcome for one record.
+type Settlement struct {
+	RecordID string `json:"record_id"`
+	Key      string `json:"key,omitempty"` // empty if no candidate reveals it
+	// IsDecided means that the record is in service. Version is then empty if it does not exist.
+	IsDecided bool   `json:"decided"`
+	Version   string `json:"version,omitempty"`
+	// IsValueKnown and IsForged have the meaning that they have in repair.Dispute.
+	IsValueKnown  bool        `json:"value_known,omitempty"`
+	IsForged      bool        `json:"forged,omitempty"`
+	Candidates    []Candidate `json:"candidates,omitempty"`
+	SilentIDs     []string    `json:"silent_servers,omitempty"`
+	UnreadableIDs []string    `json:"unreadable_servers,omitempty"`
+
+	hasCurrentVersion bool // the record is in service and not absent
+}
+
+// Candidate is a decrypted repair.Candidate. Its writer and time are claims unless IsVouched.
+type Candidate struct {
+	ID           string   `json:"id"`
+	Version      string   `json:"version"`
+	IsVouched    bool     `json:"vouched"`
+	HolderIDs    []string `json:"holders"`
+	CommitterIDs []string `json:"committed_on"`
+	// IsProposal means that the record is readable and has another version: a conditional write only proposed this one.
+	IsProposal bool `json:"proposal,omitempty"`
+	// Problem says why the candidate cannot be chosen.
+	Problem    string `json:"problem,omitempty"`
+	Writer     string `json:"writer,omitempty"`
+	IsDeleted  bool   `json:"deleted,omitempty"`
+	ValueBytes int    `json:"value_bytes"`
+	Value      []byte `json:"value,omitempty"`
+
+	plaintext     envelope.Plaintext
+	version       wire.Version
+	isFirstFormat bool
+	source        wire.Version // see provenance.GetSourceVersion
+}
+
+// newPlaintext returns what settle writes with version if it chooses c.
+func (c Candidate) newPlaintext(version wire.Version, writer string, isSuspended bool) envelope.Plaintext {
+	plaintext := provenance.Rebind(c.plaintext, c.version, c.isFirstFormat, c.plaintext.Value, version)
+	if plaintext.Writer = writer; isSuspended {
+		plaintext.Provenance = provenance.AppendSourceVersion(plaintext.Provenance, version, c.source)
+	}
+	return plaintext
+}
+
+// Settle runs repair.Settle for ids and keys.
+// It returns the outcome of every record that it could examine, even with an error.
+func Settle(
+	env remote.Environment, publish Publisher, keyring *envelope.Keyring, ids []wire.RecordID, keys []string, choice Choice,
+) ([]*Settlement, error) {
+	settlements := []*Settlement{}
+	byRecord := map[wire.RecordID]*Settlement{}
+	getSettlement := func(record wire.RecordID) *Settlement {
+		if byRecord[record] == nil {
+			byRecord[record] = &Settlement{RecordID: record.String()}
+			settlements = append(settlements, byRecord[record])
+		}
+		return byRecord[record]
+	}
+	var keyedIDs []wire.RecordID
+	for _, key := range keys {
+		id := keyring.GetRecordID(key)
+		keyedIDs, getSettlement(id).Key = append(keyedIDs, id), key
+	}
+	err := SettleIDs(env, ids, SettleOptions{
+		Publish:     publish,
+		KeyedIDs:    keyedIDs,
+		GetWallTime: time.Now,
+		NamesRecord: func(id wire.RecordID, version wire.Version, stored []byte) (bool, error) {
+			return checkKey(keyring, id, version, stored)
+		},
+		Choose: func(dispute Dispute, version wire.Version) ([]byte, error) {
+			settlement := getSettlement(dispute.Record)
+			settlement.setDispute(keyring, dispute)
+			if err := choice.checkReadErrors(dispute); err != nil {
+				return nil, err
+			}
+			chosen, err := settlement.applyChoice(choice.resolveFor(dispute))
+			if dispute.HasChanged && !slices.ContainsFunc(settlement.Candidates, choice.namesVouched) {
+				return nil, errChanged
+			}
+			if err != nil || version.IsZero() {
+				return nil, err
+			}
+			clusterMap := env.Store().Map()
+			plaintext := chosen.newPlaintext(version, choice.Writer, clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record)))
+			_, stored, err := keyring.SealVersion(clusterMap.ValueKeyID, dispute.Record, version, plaintext)
+			return stored, err
+		},
+		ReportVersion: func(record wire.RecordID, version wire.Version) {
+			settlement := getSettlement(record)
+			settlement.IsDecided, settlement.Version = true, formatVersion(version)
+		},
+	})
+	slices.SortFunc(settlements, func(a, b *Settlement) int { return cmp.Compare(a.RecordID, b.RecordID) })
+	return settlements, err
+}
+
+func getCandidateID(version wire.Version) string {
+	return hex.EncodeToString(version.Digest[:candidateIDBytes])
+}
+
+func formatVersion(version wire.Version) string {
+	if version.ETag().IsZero() {
+		return ""
+	}
+	return version.String()
+}
+
+func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute Dispute) {
+	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged && len(dispute.UnreadableIDs) == 0
+	s.hasCurrentVersion = dispute.IsValueKnown && !dispute.Current.ETag().IsZero()
+	s.SilentIDs, s.UnreadableIDs, s.Candidates = dispute.SilentIDs, dispute.UnreadableIDs, []Candidate{}
+	for _, found := range dispute.Candidates {
+		candidate := Candidate{
+			ID: getCandidateID(found.Version), Version: found.Version.String(),
+			IsVouched: found.IsVouched, HolderIDs: found.HolderIDs, CommitterIDs: found.CommitterIDs,
+			IsProposal: dispute.IsValueKnown && found.Version != dispute.Current,
+		}
+		found.Version = found.Version.ETag()
+		if plaintext, err := openValue(keyring, dispute.Record, found.Version, found.Value); err != nil {
+			candidate.Problem = err.Error()
+		} else {
+			s.Key, candidate.plaintext = cmp.Or(s.Key, plaintext.Key), plaintext
+			candidate.source = provenance.GetSourceVersion(plaintext, found.Version)
+			candidate.version, candidate.isFirstFormat = found.Version, envelope.IsFirstFormat(found.Value)
+			candidate.Writer, candidate.IsDeleted = plaintext.Writer, plaintext.Deleted
+			candidate.Value, candidate.ValueBytes = plaintext.Value, len(plaintext.Value)
+		}
+		s.Candidates = append(s.Candidates, candidate)
+	}
+}
+
+// openValue decrypts stored, and verifies that the key inside it belongs to record.
+func openValue(keyring *envelope.Keyring, record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
+	if conditional.IsAuxiliary(version) {
+		return envelope.Plaintext{}, errors.New("it is the state of a conditional write, and no value")
+	}
+	if version.IsZero() {
+		return envelope.Plaintext{}, errors.New("it says that the record does not exist, which --delete chooses")
+	}
+	if stored == nil {
+		return envelope.Plaintext{}, errors.New("no holder supplied the value")
+	}
+	plaintext, err := keyring.Open(record, version, stored)
+	if isKeylessTombstone := plaintext.Deleted && plaintext.Key == ""; err == nil && !isKeylessTombstone && keyring.GetRecordID(plaintext.Key) != record {
+		return envelope.Plaintext{}, errOtherKey
+	}
+	return plaintext, err
+}
+
+// checkKey is repair.SettleOptions.NamesRecord.
+func checkKey(keyring *envelope.Keyring, id wire.RecordID, version wire.Version, stored []byte) (bool, error) {
+	plaintext, err := openValue(keyring, id, version, stored)
+	switch {
+	case errors.Is(err, envelope.ErrInvalid), errors.Is(err, errOtherKey):
+		return false, nil
+	case err == nil && plaintext.Key == "":
+		return false, errNoKey
+	}
+	return err == nil, err
+}
+
+func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
+	chosen := slices.DeleteFunc(slices.Clone(s.Candidates), func(c Candidate) bool {
+		return c.Problem != "" || !slices.Contains(choice.CandidateIDs, c.ID)
+	})
+	// Several ballots may have stored one value. Encryption binds it to its ETag, so these candidates are equal.
+	chosen = slices.CompactFunc(chosen, func(a, b Candidate) bool { return a.ID == b.ID })
+	switch {
+	case choice.IsDeletion && s.hasCurrentVersion && slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched }):
+		// The last candidate is the current version or, if that is not offered, the vouched proposal.
+		return Candidate{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
+			s.Candidates[len(s.Candidates)-1].ID)
+	case choice.IsDeletion:
+		return Candidate{plaintext: envelope.Plaintext{Key: s.Key, Deleted: true}}, nil
+	case len(choice.CandidateIDs) == 0:
+		return Candidate{}, errNoChoice
+	case len(chosen) != 1:
+		return Candidate{}, fmt.Errorf("--choose names %d of its valid candidates, expected 1", len(chosen))
+	}
+	return chosen[0], nil
+}
+
+// RemoveValues deletes the decrypted values.
+func (s *Settlement) RemoveValues() {
+	for index := range s.Candidates {
+		s.Candidates[index].Value = nil
+	}
+}

@@ -1,0 +1,37 @@
+// Package scan lists, summarizes and copies the records of servers, for repair agents and the administrator's
+// commands alike. Package verdict makes the decisions, by a source rule that the caller selects.
+package scan
+
+import (
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/repair/remote"
+)
+
+// DefaultPageSize is the number of records in one List reply.
+const DefaultPageSize = 256
+
+// CatchUpDelay outlasts every acknowledgement that a client may still count. The margin covers clock rate error.
+const CatchUpDelay = quorum.AckWindow + quorum.AckWindow/10
+
+// Replicator compares the data of servers and copies records between them. Its methods run in tasks of its environment.
+type Replicator struct {
+	*remote.Caller
+	env      remote.Environment
+	PageSize int
+
+	targets     map[string]*targetLoad // by server ID; never iterated
+	targetCount int                    // those that have a copier
+
+	CopiedRecordCount uint64
+}
+
+// targetLoad is what the copiers of one target share.
+type targetLoad struct {
+	copierCount int
+	values      ValueBudget
+}
+
+// NewReplicator returns a Replicator over env.
+func NewReplicator(env remote.Environment) *Replicator {
+	return &Replicator{Caller: remote.NewCaller(env), env: env, PageSize: DefaultPageSize, targets: map[string]*targetLoad{}}
+}

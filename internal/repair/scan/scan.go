@@ -1,0 +1,198 @@
+package scan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
+	"pickett.example/maskstore/internal/repair/verdict"
+)
+
+const (
+	// listGracePeriod is how long a scan waits for further listings that could spare it some reads.
+	listGracePeriod = 100 * time.Millisecond
+	// With more than maxOpenCount records that too few sources list, a scan waits for every listing.
+	maxOpenCount = 32
+	// maxUnvouchedPageCount ends a scan whose cursor advances only through records that b+1 members do not list.
+	maxUnvouchedPageCount = 64
+)
+
+// The failures of a scan or a copy.
+var (
+	ErrTooFewSources = errors.New("too few sources replied")
+	ErrTargetFailed  = errors.New("the target failed")
+	ErrUndecided     = errors.New("the record is undecided")
+	ErrNoWriteQuorum = errors.New("no write quorum")
+	ErrUnfenced      = errors.New("a write quorum of the previous group has not confirmed the cluster map")
+)
+
+// Pager compares one partition's listings with a target's, page by page. It retains one page from each server.
+type Pager struct {
+	replicator *Replicator
+	clusterMap *cluster.Map
+	Partition  uint32
+	PageSize   int
+	Rule       verdict.SourceRule
+	Servers    []cluster.Server // the group, followed by the target if it is not a member
+	Target     int              // an index into servers, or NoMember to compare with an empty partition
+	// GracePeriod is the wait for further replies once enough sources have sent theirs.
+	GracePeriod time.Duration
+	// AwaitsAll also waits for the listings that only show incomplete writes.
+	AwaitsAll bool
+	// ComparesBuckets makes a catch-up request the summaries of the buckets first.
+	ComparesBuckets bool
+	skippedBuckets  wire.BucketSet
+	Shared          *SharedScan // nil outside a catch-up
+
+	Cursor             wire.RecordID
+	IsFinished         bool
+	unvouchedPageCount int
+}
+
+// NewPager returns a Pager at the start of partition. target may be nil.
+func (r *Replicator) NewPager(clusterMap *cluster.Map, partition uint32, target *cluster.Server) *Pager {
+	pager := &Pager{
+		replicator: r, clusterMap: clusterMap, Partition: partition, PageSize: r.PageSize, Target: verdict.NoMember,
+		Rule: verdict.SourceRule{Thresholds: clusterMap.Thresholds()}, Servers: remote.GetMembers(clusterMap, partition),
+		Cursor: clusterMap.GetFirstRecordID(partition), GracePeriod: listGracePeriod,
+	}
+	if target != nil {
+		pager.Target = slices.IndexFunc(pager.Servers, func(member cluster.Server) bool { return member.ID == target.ID })
+		if pager.Target < 0 {
+			pager.Target, pager.Servers = len(pager.Servers), append(pager.Servers, *target)
+		}
+	}
+	return pager
+}
+
+// ReadPage compares the next range of records and advances the cursor past it.
+func (s *Pager) ReadPage() (*verdict.Comparison, error) {
+	listings, hasAllReplies := s.collectListings()
+	if s.Target != verdict.NoMember && listings[s.Target] == nil {
+		return nil, fmt.Errorf("list partition %d on server %s: %w", s.Partition, s.Servers[s.Target].ID, ErrTargetFailed)
+	}
+	page := verdict.CompareListings(listings, s.Target, s.Rule)
+	if page == nil {
+		return nil, fmt.Errorf("list partition %d: %w", s.Partition, ErrTooFewSources)
+	}
+	page.HasAllReplies = hasAllReplies
+	if !page.MakesProgress() {
+		if s.unvouchedPageCount++; s.unvouchedPageCount > maxUnvouchedPageCount {
+			return nil, fmt.Errorf("list partition %d: %d pages had no record that %d members list: %w",
+				s.Partition, s.unvouchedPageCount, s.Rule.Vouch, ErrTargetFailed)
+		}
+	}
+	s.Cursor, s.IsFinished = GetNextRecordID(page.End), page.End == verdict.LastRecordID
+	return page, nil
+}
+
+// collectListings returns one page from each server, or nil where none arrived in time.
+func (s *Pager) collectListings() (listings []*wire.Reply, hasAllReplies bool) {
+	listings, request := make([]*wire.Reply, len(s.Servers)), NewListRequest(s.clusterMap, s.Partition, s.Cursor, s.PageSize)
+	request.Control.SkippedBuckets = s.skippedBuckets
+	hasTargetFailed, replyCount := false, 0
+	compare := func(rule verdict.SourceRule) *verdict.Comparison {
+		if s.Target != verdict.NoMember && listings[s.Target] == nil {
+			return nil
+		}
+		return verdict.CompareListings(listings, s.Target, rule)
+	}
+	s.replicator.RunFanOut(remote.FanOut{
+		Servers:    s.Servers,
+		Shared:     s.Shared.getPageCalls(pageKey{s.Cursor, s.skippedBuckets}),
+		GetRequest: func(int) *wire.Request { return new(*request) },
+		HandleReply: func(index int, reply *wire.Reply) {
+			replyCount++
+			if reply != nil && IsValidPage(s.clusterMap, request, reply.Control) {
+				listings[index] = reply
+			} else if index == s.Target {
+				hasTargetFailed = true
+			}
+		},
+		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
+		IsComplete: func() bool {
+			page := compare(verdict.SourceRule{Thresholds: s.Rule.Thresholds, IsCatchUp: s.Rule.IsCatchUp})
+			return hasTargetFailed || !s.AwaitsAll && page != nil && page.IsFull && page.OpenCount == 0
+		},
+		IsSufficient: func() bool {
+			page := compare(s.Rule)
+			return page != nil && page.MakesProgress() && page.OpenCount <= maxOpenCount
+		},
+		GracePeriod: s.GracePeriod,
+	})
+	return listings, replyCount == len(s.Servers)
+}
+
+// NewListRequest returns a request for at most limit records of partition, from cursor.
+func NewListRequest(clusterMap *cluster.Map, partition uint32, cursor wire.RecordID, limit int) *wire.Request {
+	control := &wire.ControlRequest{Partitions: []uint32{partition}, Limit: uint32(limit)}
+	return &wire.Request{Kind: wire.KindList, Map: clusterMap.ID(), Record: cursor, Control: control}
+}
+
+// IsValidPage reports whether page stays within what the List request asked for.
+func IsValidPage(clusterMap *cluster.Map, request *wire.Request, page *wire.ControlReply) bool {
+	if len(page.Entries) == 0 {
+		return !page.More
+	}
+	if slices.ContainsFunc(page.Entries, func(entry wire.ListEntry) bool { return request.Control.SkippedBuckets.ContainsRecord(entry.Record) }) {
+		return false
+	}
+	first, last := page.Entries[0].Record, page.Entries[len(page.Entries)-1].Record
+	return len(page.Entries) <= int(request.Control.Limit) && first.Compare(request.Record) >= 0 &&
+		clusterMap.GetPartition(last) == request.Control.Partitions[0] && countPendingVersions(page.Entries) <= wire.MaxListPendingCount
+}
+
+func countPendingVersions(entries []wire.ListEntry) (count int) {
+	for index := range entries {
+		count += len(entries[index].Pending)
+	}
+	return count
+}
+
+// GetNextRecordID returns the ID that follows record.
+func GetNextRecordID(record wire.RecordID) wire.RecordID {
+	for index := len(record) - 1; index >= 0; index-- {
+		if record[index]++; record[index] != 0 {
+			break
+		}
+	}
+	return record
+}
+
+// ListPartition returns, in ascending order, every record of partition that may have a completed write:
+// those whose absence x active members do not confirm. It retries until timeout.
+func (r *Replicator) ListPartition(partition uint32, timeout time.Duration) ([]wire.RecordID, error) {
+	deadline := r.env.Now() + timeout
+	for {
+		clusterMap := r.env.Store().Map()
+		records, err := r.listRecords(clusterMap, partition)
+		if r.env.Err() != nil {
+			return nil, r.env.Err()
+		}
+		if err == nil || r.env.Now() >= deadline {
+			return records, err
+		}
+		r.ExchangeMaps(remote.GetMembers(clusterMap, partition))
+		task.Sleep(r.env, clock.AddJitter(listGracePeriod, r.env.Random()))
+	}
+}
+
+func (r *Replicator) listRecords(clusterMap *cluster.Map, partition uint32) ([]wire.RecordID, error) {
+	var records []wire.RecordID
+	for pager := r.NewPager(clusterMap, partition, nil); !pager.IsFinished; {
+		page, err := pager.ReadPage()
+		if err != nil {
+			return nil, err
+		}
+		for _, difference := range page.Differences {
+			records = append(records, difference.Record)
+		}
+	}
+	return records, nil
+}
