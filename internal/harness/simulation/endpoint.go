@@ -26,6 +26,8 @@ type endpoint struct {
 	identity  pki.Identity
 	address   netip.AddrPort
 	roundTrip time.Duration // without jitter and queues
+	// uplink and downlink, if they have a limit, replace those of the workstations.
+	uplink, downlink bottleneck
 
 	keyring     *datagram.Keyring
 	keyringDisk *memfs.FS // the disk that holds keyring

@@ -24,7 +24,7 @@ var contractTopology = topology{faults: 2, groupSize: 10, serverCount: 240, site
 // loadScript is one workstation with the production transport, in front of a cluster at round trips of 2 to 30 ms.
 type loadScript struct {
 	*simulation
-	t           *testing.T
+	t           testing.TB
 	workstation *workstation
 	// liars are b members of every record's group. They are correct until a test says otherwise.
 	liars          []*server
@@ -39,7 +39,7 @@ func newLoadScript(t *testing.T, seed uint64, layout topology, recordCount int) 
 	return newLoadScriptWithBallots(t, seed, layout, recordCount, Ballots(*scriptBallots))
 }
 
-func newLoadScriptWithBallots(t *testing.T, seed uint64, layout topology, recordCount int, ballots Ballots) *loadScript {
+func newLoadScriptWithBallots(t testing.TB, seed uint64, layout topology, recordCount int, ballots Ballots) *loadScript {
 	s := &loadScript{simulation: newSimulation(seed, Options{ChecksOnlyResults: true, Ballots: ballots}), t: t}
 	if *printsTrace {
 		s.trace = t.Output()

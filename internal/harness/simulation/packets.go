@@ -24,7 +24,7 @@ type packet struct {
 // firewall drops the datagrams that it matches, and no segment.
 type firewall struct{ matches func(*packet) bool }
 
-// bottleneck is one direction of a workstation's link. Its zero value has no limit.
+// bottleneck is one direction of a host's link. Its zero value has no limit.
 type bottleneck struct {
 	timePerByte time.Duration
 	queueBytes  int
@@ -89,7 +89,11 @@ func (s *simulation) sendPacket(p *packet) {
 
 // schedulePacket passes p through the workstation's link and the rest of the path, in the order of its direction.
 func (s *simulation) schedulePacket(p *packet) {
-	w, pathDelay := p.workstation, s.drawPathDelay(p.endpoint)
+	w, pathDelay := p.workstation, s.drawPathDelay(p.workstation, p.endpoint)
+	if p.endpoint.uplink.timePerByte != 0 {
+		s.passServerLink(p, pathDelay)
+		return
+	}
 	pass := func(link *bottleneck, receiver *host, remainingDelay time.Duration) {
 		if queueingDelay, isDropped := link.enqueue(s.now, p); isDropped {
 			s.counts[CountQueueDrops]++
@@ -107,9 +111,22 @@ func (s *simulation) schedulePacket(p *packet) {
 	}
 }
 
-func (s *simulation) drawPathDelay(e *endpoint) time.Duration {
+// passServerLink is schedulePacket for a path whose bottleneck is the server's link, which drops nothing.
+func (s *simulation) passServerLink(p *packet, pathDelay time.Duration) {
+	if p.isReply {
+		queueingDelay, _ := p.endpoint.uplink.enqueue(s.now, p)
+		s.scheduleOn(p.workstation.host, queueingDelay+pathDelay, p.arrive)
+		return
+	}
+	s.schedule(pathDelay, func() {
+		queueingDelay, _ := p.endpoint.downlink.enqueue(s.now, p)
+		s.schedule(queueingDelay, p.arrive)
+	})
+}
+
+func (s *simulation) drawPathDelay(w *workstation, e *endpoint) time.Duration {
 	if e.server.isByzantine && s.network.hasFastLiars {
 		return time.Microsecond
 	}
-	return e.roundTrip/2 + s.drawLinkDelay()
+	return w.getRoundTrip(e)/2 + s.drawLinkDelay()
 }

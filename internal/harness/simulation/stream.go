@@ -65,7 +65,7 @@ func (s *stream) transmit(next *segment, timeout time.Duration, remainingCount i
 	}
 	handleLoss := func(isRefused bool) {
 		if isRefused {
-			w.sim.scheduleOn(w.host, 2*w.sim.drawPathDelay(c.endpoint), c.handleReset)
+			w.sim.scheduleOn(w.host, 2*w.sim.drawPathDelay(w, c.endpoint), c.handleReset)
 			return
 		}
 		w.sim.schedule(timeout, func() {

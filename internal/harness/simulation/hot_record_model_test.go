@@ -1,0 +1,267 @@
+package simulation
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// This file models the scenarios of a hot record without CPU time, so that their latencies repeat exactly.
+// Each pair of a workstation and a server has its own round trip of 2 to 30 ms, as in the harness.
+
+const hotValueBytes = 2048
+
+// hotWorkload is the load on one record of a group of ten. The rates are per second.
+type hotWorkload struct {
+	name                          string
+	duration                      time.Duration
+	clientCount                   int
+	readRate                      float64
+	putRate, editRate, patchRate  float64
+	burstWriterCount, editorCount int // each of them writes without a pause
+	isEdited                      bool
+	hasForger, hasPausedServer    bool
+	serverMegabits                int           // per second; 0 for no limit
+	clockSkew                     time.Duration // the largest difference between two workstations' clocks
+}
+
+// hotResult has the latencies of a hotWorkload in ms, and the messages of its reads in both directions.
+type hotResult struct {
+	reads, puts, edits []float64
+	// limits has the round trip to the q-th nearest correct member, for each read.
+	limits                                     []float64
+	secondRoundCount, messageCount, frameBytes int
+}
+
+// hotRecordModel runs one hotWorkload.
+type hotRecordModel struct {
+	*loadScript
+	workload hotWorkload
+	// The readers never write, so that their messages can be counted.
+	readers, writers []*workstation
+	correct          []*server
+	endsAt           time.Duration
+	runningCount     int
+	result           hotResult
+}
+
+func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
+	m := &hotRecordModel{loadScript: newLoadScriptWithBallots(t, seed, groupTopology, 1, BallotsFromStart), workload: workload}
+	m.network.meanJitter = 100 * time.Microsecond
+	m.startServerMaintenance()
+	m.startAgent(repair.Options{})
+	m.startAgent(repair.Options{})
+	for range workload.clientCount {
+		m.readers = append(m.readers, m.addWorkstation())
+		m.writers = append(m.writers, m.addWorkstation())
+	}
+	if workload.isEdited {
+		m.measureCalls(m.writers[0].newQueuedUpdate(m.records[0]).start(0).progress)
+	}
+	// Every workstation has measured its round trips, but has not heard of the faults or of the latest inspections.
+	for _, w := range slices.Concat(m.readers, m.writers) {
+		for range 2 {
+			m.schedule(m.drawUniformDuration(time.Second), func() { w.newRead(m.records[0], register.ReadOptions{}).start(0) })
+		}
+	}
+	m.runFor(8 * time.Second)
+	m.injectFaults()
+	m.interceptMessage = m.countMessage
+	m.startLoad()
+	m.runFor(workload.duration)
+	if !m.runUntil(operationTimeout, func() bool { return m.runningCount == 0 }) {
+		t.Fatalf("%d operations have not ended: %v", m.runningCount, m.violation)
+	}
+	return m.result
+}
+
+func (m *hotRecordModel) addWorkstation() *workstation {
+	h := m.addHost(pki.RoleClient, m.adminStore.CloneInMemory())
+	h.clockOffset = time.Second + m.drawUniformDuration(m.workload.clockSkew)
+	w := m.attachTransport(h)
+	for range m.servers {
+		w.roundTrips = append(w.roundTrips, 2*time.Millisecond+m.drawUniformDuration(28*time.Millisecond))
+	}
+	w.loadCookies(1000 * time.Hour)
+	return w
+}
+
+func (m *hotRecordModel) injectFaults() {
+	m.correct = m.servers
+	if m.workload.hasForger {
+		m.makeByzantine(m.correct[0])
+		m.adversary.behaviors = []byzantine.Behavior{byzantine.Forge}
+		m.adversary.selectStrategy = func(*call) strategy { return useBehavior }
+		m.correct = m.correct[1:]
+	}
+	if paused := m.correct[0]; m.workload.hasPausedServer {
+		m.addRule(dropMessage, func(sent message) bool { return sent.server == paused })
+		m.correct = m.correct[1:]
+	}
+	if m.workload.serverMegabits != 0 {
+		link := bottleneck{timePerByte: 8 * time.Microsecond / time.Duration(m.workload.serverMegabits), queueBytes: math.MaxInt32}
+		for _, server := range m.servers {
+			server.endpoint.uplink = link
+			server.endpoint.downlink = link
+		}
+	}
+}
+
+func (m *hotRecordModel) countMessage(sent message) {
+	isReader := sent.host.workstation != nil && (sent.host.index-m.readers[0].index)%2 == 0
+	if !isReader {
+		return
+	}
+	m.result.messageCount++
+	if sent.reply != nil {
+		m.result.frameBytes += len(wire.AppendReply(nil, sent.reply))
+	} else {
+		m.result.frameBytes += len(wire.AppendRequest(nil, sent.request))
+	}
+}
+
+func (m *hotRecordModel) startLoad() {
+	m.endsAt = m.now + m.workload.duration
+	m.scheduleArrivals(m.workload.readRate, m.startRead)
+	m.scheduleArrivals(m.workload.putRate, func() { m.startPut(drawElement(m.random, m.writers...), func() {}) })
+	m.scheduleArrivals(m.workload.editRate, func() { m.startEdit(drawElement(m.random, m.writers...), func() {}) })
+	m.scheduleArrivals(m.workload.patchRate, func() {
+		call := drawElement(m.random, m.writers...).newPatchCall(m.records[0])
+		m.measureLatency(call.start(operationTimeout).progress, &m.result.edits, func() {})
+	})
+	for _, w := range m.writers[:m.workload.burstWriterCount] {
+		m.repeatUntilEnd(w, m.startPut)
+	}
+	for _, w := range m.writers[:m.workload.editorCount] {
+		m.repeatUntilEnd(w, m.startEdit)
+	}
+}
+
+// scheduleArrivals calls start at the times of a Poisson process.
+func (m *hotRecordModel) scheduleArrivals(rate float64, start func()) {
+	for offset := 0.0; rate > 0; {
+		if offset += m.random.ExpFloat64() / rate; offset >= m.workload.duration.Seconds() {
+			return
+		}
+		m.schedule(time.Duration(offset*float64(time.Second)), start)
+	}
+}
+
+func (m *hotRecordModel) repeatUntilEnd(w *workstation, start func(w *workstation, onDone func())) {
+	if m.now < m.endsAt {
+		m.schedule(0, func() { start(w, func() { m.repeatUntilEnd(w, start) }) })
+	}
+}
+
+func (m *hotRecordModel) measureLatency(e *execution, latencies *[]float64, onDone func()) {
+	startedAt := m.now
+	m.runningCount++
+	e.onDone = func() {
+		if e.err != nil && !errors.Is(e.err, conditional.ErrConflict) {
+			m.t.Errorf("a %s has failed: %v", e.kind, e.err)
+		}
+		m.runningCount--
+		*latencies = append(*latencies, (m.now-startedAt).Seconds()*1000)
+		onDone()
+	}
+}
+
+func (m *hotRecordModel) startRead() {
+	w := drawElement(m.random, m.readers...)
+	var roundTrips []time.Duration
+	for _, server := range m.correct {
+		roundTrips = append(roundTrips, w.roundTrips[server.index])
+	}
+	slices.Sort(roundTrips)
+	m.result.limits = append(m.result.limits, roundTrips[m.thresholds.WriteQuorum-1].Seconds()*1000)
+	e := w.newRead(m.records[0], register.ReadOptions{})
+	m.measureLatency(e, &m.result.reads, func() {
+		if e.Trace.Rounds > 1 {
+			m.result.secondRoundCount++
+		}
+	})
+	e.start(operationTimeout)
+}
+
+func (m *hotRecordModel) startPut(w *workstation, onDone func()) {
+	e := w.newWrite(m.records[0], hotValueBytes)
+	m.measureLatency(e, &m.result.puts, onDone)
+	e.start(operationTimeout)
+}
+
+// startEdit reads the record, and then measures a write that expects the result.
+func (m *hotRecordModel) startEdit(w *workstation, onDone func()) {
+	read := w.newRead(m.records[0], register.ReadOptions{})
+	m.measureLatency(read, new([]float64), func() {
+		call := w.newConditionalCall(m.records[0], &read.version)
+		call.valueBytes = hotValueBytes
+		m.measureLatency(call.start(operationTimeout).progress, &m.result.edits, onDone)
+	})
+	read.start(operationTimeout)
+}
+
+// getReadRatio returns the read p99 over the p99 of the network's limit.
+func (r *hotResult) getReadRatio() float64 {
+	return computeQuantile(r.reads, 0.99) / computeQuantile(r.limits, 0.99)
+}
+
+// hotWorkloads have the names of the scenarios that they model, if there is one.
+var hotWorkloads = []hotWorkload{
+	{name: "hot-edits", duration: 8 * time.Second, clientCount: 300, readRate: 1000, editorCount: 1, hasForger: true, hasPausedServer: true},
+	{name: "hot-edits-idle", duration: 8 * time.Second, clientCount: 2000, readRate: 250, editorCount: 1, hasForger: true, hasPausedServer: true},
+	{name: "hot-mixed", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 100, editRate: 2},
+	{name: "hot-mixed-edited", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 100, editRate: 2, isEdited: true},
+	{name: "hot-puts-faulty", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 100, hasForger: true, hasPausedServer: true},
+	{name: "patches", duration: 8 * time.Second, clientCount: 200, readRate: 400, patchRate: 100, isEdited: true, hasForger: true},
+	{name: "rare-edits", duration: time.Minute, clientCount: 200, readRate: 20, editRate: 3, hasForger: true, hasPausedServer: true},
+	{name: "burst", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100},
+	{
+		name: "burst-faulty", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100,
+		hasForger: true, hasPausedServer: true, clockSkew: time.Second,
+	},
+	{name: "burst-edited", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100, isEdited: true},
+}
+
+// BenchmarkHotRecordModel reports simulated times. Each iteration adds a seed to them.
+func BenchmarkHotRecordModel(b *testing.B) {
+	for _, workload := range hotWorkloads {
+		b.Run(workload.name, func(b *testing.B) {
+			var total hotResult
+			for seed := uint64(0); b.Loop(); seed++ {
+				total.add(runHotWorkload(b, seed, workload))
+			}
+			for name, latencies := range map[string][]float64{"read": total.reads, "put": total.puts, "edit": total.edits} {
+				if len(latencies) > 0 {
+					b.ReportMetric(computeQuantile(latencies, 0.5), name+"-p50-ms")
+					b.ReportMetric(computeQuantile(latencies, 0.99), name+"-p99-ms")
+				}
+			}
+			readCount := float64(len(total.reads))
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(total.getReadRatio(), "read-p99/limit")
+			b.ReportMetric(100*float64(total.secondRoundCount)/readCount, "second-round-%")
+			b.ReportMetric(float64(total.messageCount)/readCount, "messages/read")
+			b.ReportMetric(float64(total.frameBytes)/1000/readCount, "kB/read")
+			b.ReportMetric(float64(len(total.puts)+len(total.edits))/workload.duration.Seconds()/float64(b.N), "writes/s")
+		})
+	}
+}
+
+func (r *hotResult) add(other hotResult) {
+	r.reads = append(r.reads, other.reads...)
+	r.puts = append(r.puts, other.puts...)
+	r.edits = append(r.edits, other.edits...)
+	r.limits = append(r.limits, other.limits...)
+	r.secondRoundCount += other.secondRoundCount
+	r.messageCount += other.messageCount
+	r.frameBytes += other.frameBytes
+}
