@@ -90,10 +90,7 @@ func TestDuplicateStoreConfirmsNoLostCopy(t *testing.T) {
 
 func TestInspectionsCostAWriteAtMostOneRound(t *testing.T) {
 	s := newDefaultSizeScript(t)
-	roundTrip := 100 * time.Millisecond
-	if s.usesBallots() {
-		roundTrip *= 2 // A new client's Store hedges after 100 ms, which would fall between its acknowledgements.
-	}
+	const roundTrip = 100 * time.Millisecond
 	requireRounds := func(expected time.Duration) {
 		s.t.Helper()
 		write, duration := s.startWrite(s.addClient()), -s.now

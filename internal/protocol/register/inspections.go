@@ -24,6 +24,8 @@ type memberInspections struct{ beforeWindow, latest wire.Inspection }
 type ackWindow struct {
 	heard     quorum.Set // members that have sent one
 	inspected quorum.Set // those whose last one showed a new inspection
+	// substitutesDueAt is 0 until a write quorum holds a version; see awaitsSubstitutes.
+	substitutesDueAt time.Duration
 }
 
 // inspectionState is the part of an operation that this file maintains.
@@ -80,24 +82,35 @@ func (o *operation) startAckWindow() {
 }
 
 // restartInspectedWindow starts a new window if a write quorum holds c, but only with members that an inspection has
-// disqualified. Unless isOverdue, it first waits for the members that could take their place.
-// Each member can cause that once before the window expires, because no later inspection misses a correct member's copy.
-func (o *operation) restartInspectedWindow(c *candidate, isOverdue bool) {
+// disqualified. Each member can cause that once before the window expires, because no later inspection misses a correct member's copy.
+func (o *operation) restartInspectedWindow(c *candidate) {
 	inspected := c.requested.inspected
 	if inspected&^o.restarters == 0 {
 		return
 	}
 	counted := c.recentHolders | o.findClaimants(c)
-	expected := counted
-	for member := range (c.requested.outstanding &^ o.window.inspected &^ o.group.Plan.Silent).All {
-		if !isOverdue && o.inspections[member].beforeWindow.OpeningID != 0 {
-			expected.Add(member)
-		}
-	}
-	if o.isWriteQuorum(c, counted|inspected) && expected.Len() < o.thresholds.WriteQuorum {
+	if o.isWriteQuorum(c, counted|inspected) && !o.awaitsSubstitutes(c, counted) {
 		o.restarters |= inspected
 		o.startAckWindow()
 	}
+}
+
+// awaitsSubstitutes waits for the members that could take the place of the disqualified holders of c. A new window
+// costs a round and discards their replies, so the wait is at least half as long as the present round has taken.
+func (o *operation) awaitsSubstitutes(c *candidate, counted quorum.Set) bool {
+	expected := counted
+	for member := range (c.requested.outstanding &^ o.window.inspected &^ o.group.Plan.Silent).All {
+		if o.inspections[member].beforeWindow.OpeningID != 0 {
+			expected.Add(member)
+		}
+	}
+	if expected.Len() < o.thresholds.WriteQuorum {
+		return false
+	}
+	if o.window.substitutesDueAt == 0 {
+		o.window.substitutesDueAt = max(o.now+(o.now-o.ackWindowStart)/2, o.ackWindowStart+o.group.Plan.HedgeDelay)
+	}
+	return o.isPostponed(o.window.substitutesDueAt)
 }
 
 // prepareWriteBackWindow saves a write-back a round if the pages already show that inspections disqualify its holders.

@@ -127,7 +127,7 @@ func (r *Read) sendWriteBack() {
 	if r.mayLackWriteBackContent() {
 		r.fetchBesideWriteBack()
 	}
-	r.restartInspectedWindow(r.writeBack, false)
+	r.restartInspectedWindow(r.writeBack)
 	r.stabilize(r.writeBack, skipped)
 }
 

@@ -115,7 +115,7 @@ func (s *Store) advance() {
 	case s.isPreempted(c, s.options.FailureCount):
 		s.finish(StoreResult{Contention: s.computeContention(c.version.RecordBallot)})
 	default:
-		s.restartInspectedWindow(c, false)
+		s.restartInspectedWindow(c)
 		s.discardExpiredClaims()
 		s.stabilize(c, 0)
 	}
