@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/agent"
 )
 
 // This file models the scenarios of a hot record without CPU time, so that their latencies repeat exactly.
@@ -58,8 +58,8 @@ func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
 	m := &hotRecordModel{loadScript: newLoadScriptWithBallots(t, seed, groupTopology, 1, BallotsFromStart), workload: workload}
 	m.network.meanJitter = 100 * time.Microsecond
 	m.startServerMaintenance()
-	m.startAgent(repair.Options{})
-	m.startAgent(repair.Options{})
+	m.startAgent(agent.Options{})
+	m.startAgent(agent.Options{})
 	for range workload.clientCount {
 		m.readers = append(m.readers, m.addWorkstation())
 		m.writers = append(m.writers, m.addWorkstation())
