@@ -5,9 +5,7 @@ import (
 	"sync"
 	"weak"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -24,6 +22,11 @@ type accessGate struct {
 // getEffectiveRole returns the role with which peer may send a request of the given kind. Exchange needs no privilege.
 func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identity, kind wire.Kind) pki.Role {
 	if current.HasBeenActivated() || kind == wire.KindExchange || peer.HoldsAuthorityKey {
+		return peer.Role
+	}
+	// The mark keeps the data, and only withdraws it from votes. A group that has lost most disks can endorse
+	// no agent, so the mark would otherwise arrive after the first activation by recover, and undo it.
+	if peer.Role == pki.RoleRepair && kind == wire.KindMarkStaleDisk {
 		return peer.Role
 	}
 	isUnprovenAgent := peer.Role == pki.RoleRepair && current.Map().UsesEndorsements() && !g.hasAdmitted(current, peer)
@@ -97,18 +100,6 @@ func (g *accessGate) hasEnoughEndorsements(current *replica.Replica, agent pki.I
 		}
 	}
 	return false
-}
-
-// handleUnadmittedStatus executes the Status of an agent that counts as a client, but lets it mark the disk as an old copy.
-// That keeps the data and only withdraws it from votes. A group that has lost most disks can endorse no agent,
-// so the mark would otherwise arrive after the first activation by recover, and undo it.
-func handleUnadmittedStatus(current *replica.Replica, principal access.Principal, request *wire.Request, agent replica.Responder) {
-	if request.Control != nil && request.Control.BootID == current.BootID() {
-		principal.Role = pki.RoleAdmin // Unlike an agent, this role gets no record IDs in the reply.
-		request = new(*request)
-		request.Control = &wire.ControlRequest{BootID: request.Control.BootID}
-	}
-	current.Handle(clock.Now(), principal, request, admissionNotifier{agent})
 }
 
 // admissionNotifier sets NeedsAdmission in the reply to a Status.

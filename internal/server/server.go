@@ -165,7 +165,7 @@ func (s *server) handleRequest(client transportserver.Responder, request *wire.R
 	case request.Kind == wire.KindEndorse || request.Kind == wire.KindAdmit:
 		client.Respond(s.gate.handleRequest(current, peer, request))
 	case request.Kind == wire.KindStatus && peer.Role == pki.RoleRepair && principal.Role != peer.Role:
-		handleUnadmittedStatus(current, principal, request, client)
+		current.Handle(clock.Now(), principal, request, admissionNotifier{client})
 	case request.Control != nil && len(request.Control.SignedRevocations) > 0:
 		revocations := current.Revocations()
 		current.Handle(clock.Now(), principal, request, client)

@@ -141,8 +141,10 @@ func TestUnadmittedAgentMarksAnOldDiskButGetsNoRecords(t *testing.T) {
 	c.killProcesses(c.RepairAgents...)
 	c.killProcesses(c.Servers[0])
 	c.startProcesses(c.Servers[0])
-	mark := &wire.ControlRequest{BootID: c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID}
-	reply, err := c.sendRequest(agent, 0, wire.Request{Kind: wire.KindStatus, Control: mark})
+	mark := &wire.MarkStaleDisk{BootID: c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID}
+	_, err := c.sendRequest(agent, 0, wire.Request{Kind: mark.Kind(), Command: mark})
+	c.check(err)
+	reply, err := c.sendRequest(agent, 0, wire.Request{Kind: wire.KindStatus})
 	c.check(err)
 	if status := reply.Control.Server; status.IncompleteCount == 0 || status.RecoveringCount > 0 || !reply.NeedsAdmission {
 		t.Errorf("the status is %+v and NeedsAdmission is %t, expected only incomplete partitions and true", status, reply.NeedsAdmission)

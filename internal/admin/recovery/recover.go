@@ -119,13 +119,13 @@ type recovery struct {
 	values      scan.ValueBudget
 	copySlots   *task.Semaphore
 	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
-	disputes    []*wire.ControlRequest // likewise; see addDisputes
+	disputes    [][]wire.RecordID      // likewise; see addDisputes
 	firstMap    *cluster.Map           // from before this run has suspended any partition
 	err         error                  // of the first partition that failed
 
 	revocationsErr error // of synchronizeRevocations; it ends the run
 
-	confirmations map[string]*wire.ControlRequest // of the current batch, by server ID; see addConfirmations
+	confirmations map[string][]uint32 // of the current batch, by server ID; see addConfirmations
 
 	maxUndecidedCount     int  // of each partition of the current batch
 	hasOversizedPartition bool // one has failed with errOversized
@@ -284,8 +284,8 @@ func (r *recovery) findAffectedPartitions() (affected []uint32) {
 func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	r.maxUndecidedCount = maxBatchUndecidedCount / len(partitions)
 	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
-	r.disputes = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
-	r.confirmations = map[string]*wire.ControlRequest{}
+	r.disputes = make([][]wire.RecordID, len(r.clusterMap.Servers))
+	r.confirmations = map[string][]uint32{}
 	previousSummary := r.summary
 	_ = task.RunEach(task.NewSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
 		group, err := r.getGroup(partition)
@@ -315,10 +315,10 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	}
 	if !r.options.IsDryRun && r.env.Err() == nil && r.revocationsErr == nil {
 		// An activation ends the protection of a returned disk, so the other members must already abstain on its records.
-		failedIDs := r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.disputes[index] })
+		failedIDs := r.changeStates(r.clusterMap.Servers, r.newDisputeRequest)
 		if len(failedIDs) == 0 {
 			failedIDs = r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] })
-			r.addFailedServers(r.activate(r.allServers, func(index int) *wire.ControlRequest { return r.confirmations[r.allServers[index].ID] }))
+			r.addFailedServers(r.changeStates(r.allServers, r.newConfirmationRequest))
 		}
 		r.addFailedServers(failedIDs)
 	}

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -55,14 +54,21 @@ func IsUnreadFormerCopy(summary *wire.Summary) bool { return summary.UndecidedCo
 
 func (s *survey) hasUnreadCopies(partition uint32) bool { return len(s.unreadCopies[partition]) > 0 }
 
-// addConfirmations adds the partition to the Activate that tells a former member that this run has read its copies.
+// addConfirmations adds the partition to the ConfirmCopies that tells a former member that this run has read its copies.
 func (p *partitionRecovery) addConfirmations() {
 	for index := p.GroupSize; index < len(p.servers); index++ {
 		id := p.servers[index].ID
 		if mayHaveReturnedDisk(p.clusterMap, p.partition, id) && p.hasConfirmedMap(id) && p.isParticipant(index) {
-			confirmation := cmp.Or(p.recovery.confirmations[id], &wire.ControlRequest{})
-			confirmation.Partitions = append(confirmation.Partitions, p.partition)
-			p.recovery.confirmations[id] = confirmation
+			p.recovery.confirmations[id] = append(p.recovery.confirmations[id], p.partition)
 		}
 	}
+}
+
+// newConfirmationRequest returns nil if r.allServers[index] needs none.
+func (r *recovery) newConfirmationRequest(index int, bootID uint64) *wire.Request {
+	partitions := r.confirmations[r.allServers[index].ID]
+	if len(partitions) == 0 {
+		return nil
+	}
+	return wire.NewCommandRequest(r.clusterMap.ID(), &wire.ConfirmCopies{BootID: bootID, Partitions: partitions})
 }

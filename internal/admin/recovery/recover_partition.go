@@ -300,9 +300,15 @@ func (p *partitionRecovery) addDisputes(member int, server uint16) {
 	}
 	for _, outcome := range p.outcomes {
 		if outcome.verdict == VerdictUndecided && p.needsVerdict(outcome.inactive) {
-			dispute := cmp.Or(p.recovery.disputes[server], &wire.ControlRequest{})
-			dispute.Undecided = append(dispute.Undecided, outcome.record)
-			p.recovery.disputes[server] = dispute
+			p.recovery.disputes[server] = append(p.recovery.disputes[server], outcome.record)
 		}
 	}
+}
+
+// newDisputeRequest returns nil if the map's server at index needs none.
+func (r *recovery) newDisputeRequest(index int, bootID uint64) *wire.Request {
+	if len(r.disputes[index]) == 0 {
+		return nil
+	}
+	return wire.NewCommandRequest(r.clusterMap.ID(), &wire.MarkIncomplete{BootID: bootID, Records: r.disputes[index]})
 }

@@ -98,19 +98,29 @@ func (s *survey) waitForEarlierWrites(partitions []uint32) {
 
 // activate sends each server its Activate, if getActivation returns one, and returns the IDs of those that did not confirm it.
 func (s *survey) activate(servers []cluster.Server, getActivation func(index int) *wire.ControlRequest) (failedIDs []string) {
+	return s.changeStates(servers, func(index int, bootID uint64) *wire.Request {
+		activation := getActivation(index)
+		if activation == nil {
+			return nil
+		}
+		activation.BootID = bootID
+		return &wire.Request{Kind: wire.KindActivate, Map: s.clusterMap.ID(), Control: activation}
+	})
+}
+
+// changeStates sends each server its request, if getRequest returns one, and returns the IDs of those that did not confirm it.
+// A server that lacks a revocation gets no request, and counts as failed.
+func (s *survey) changeStates(servers []cluster.Server, getRequest func(index int, bootID uint64) *wire.Request) (failedIDs []string) {
 	s.RunFanOut(remote.FanOut{
 		Servers: servers,
 		GetRequest: func(index int) *wire.Request {
-			activation := getActivation(index)
-			if activation == nil {
+			id := servers[index].ID
+			request := getRequest(index, s.bootIDs[id])
+			if request != nil && s.hasStaleList(id) {
+				failedIDs = append(failedIDs, id)
 				return nil
 			}
-			if s.hasStaleList(servers[index].ID) {
-				failedIDs = append(failedIDs, servers[index].ID)
-				return nil
-			}
-			activation.BootID = s.bootIDs[servers[index].ID]
-			return &wire.Request{Kind: wire.KindActivate, Map: s.clusterMap.ID(), Control: activation}
+			return request
 		},
 		HandleReply: func(index int, reply *wire.Reply) {
 			if reply == nil {

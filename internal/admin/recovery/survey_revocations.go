@@ -64,7 +64,7 @@ func (s *survey) uploadRevocations() {
 		}
 	}
 	_ = task.RunEach(task.NewSemaphore(s.env, maxListUploadCount), recipients, func(server cluster.Server) error { // It fails only when env stops.
-		_, err := s.PollServer(server, nil)
+		_, err := s.PollServer(server)
 		s.lists[server.ID].version, s.lists[server.ID].isStale = version, err != nil
 		return nil
 	})

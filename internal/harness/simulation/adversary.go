@@ -59,7 +59,7 @@ func (a *adversary) handleCall(c *call) {
 	case selected == useBehavior:
 		a.applyBehavior(c)
 		return
-	case kind.IsUpload() || kind == wire.KindCommit || kind == wire.KindActivate || kind == wire.KindExchange:
+	case kind.IsUpload() || kind == wire.KindCommit || isActivationStep(kind) || kind == wire.KindExchange:
 		// The real replica keeps up, because the server becomes honest at the end of some runs.
 		c.server.execute(pki.RoleRepair, request, responderFunc(func(*wire.Reply) {}))
 		reply.Superseded, reply.Map = a.random.IntN(2) == 0, c.host.store.Map().ID()
@@ -75,6 +75,7 @@ func (a *adversary) handleCall(c *call) {
 		reply = a.answerWriter(c, selected)
 	case kind == wire.KindHeartbeat:
 		reply.AgentIDs = a.inventAgentIDs()
+	case kind.IsCommand(): // It acknowledges, and changes nothing.
 	case kind == wire.KindStatus:
 		reply.Map = request.Map
 	case kind == wire.KindMark || kind == wire.KindRemove:

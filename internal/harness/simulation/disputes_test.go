@@ -29,9 +29,9 @@ func TestLateActivationOfAnAgentEndsNoDispute(t *testing.T) {
 				activation = wire.ControlRequest{Partitions: []uint32{0}}
 			}
 			s.interceptMessage = func(m message) {
-				if m.reply != nil && m.request.Kind == wire.KindActivate && len(m.request.Control.Partitions) == 0 {
+				if m.reply != nil && isDispute(m.request) {
 					s.schedule(0, func() {
-						activation.BootID = m.request.Control.BootID
+						activation.BootID = m.server.replica.BootID()
 						m.server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: &activation})
 					})
 				}
@@ -56,4 +56,8 @@ func TestMembersThatRefuseADisputeDecideNothing(t *testing.T) {
 	agent.stop()
 	s.removeRule(refusal)
 	s.requireDisputeAfterTheSuspension(detached)
+}
+
+func isDispute(request *wire.Request) bool {
+	return request.Kind == wire.KindMarkIncomplete || (request.Kind == wire.KindActivate && len(request.Control.Partitions) == 0)
 }

@@ -94,7 +94,7 @@ func TestRecoverDeliversTheListOfALateServer(t *testing.T) {
 		if m.request.Kind == wire.KindList {
 			startLateServer()
 		}
-		if m.request.Kind == wire.KindActivate && m.server == s.emptied[0] {
+		if isActivationStep(m.request.Kind) && m.server == s.emptied[0] {
 			activationCount++
 			missingCount += s.confirmed.CountMissing(m.server.replica.Revocations())
 		}

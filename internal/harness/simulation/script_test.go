@@ -106,7 +106,21 @@ type link struct {
 
 // matchesKind lets wire.KindStore match an Install too, which is how repair stores a version under ballots.
 func matchesKind(actual wire.Kind, expected ...wire.Kind) bool {
-	return slices.Contains(expected, actual) || (actual.IsUpload() && slices.Contains(expected, wire.KindStore))
+	if related, isRelated := relatedKinds[actual]; isRelated && slices.Contains(expected, related) {
+		return true
+	}
+	return slices.Contains(expected, actual)
+}
+
+// relatedKinds lets a rule for the value also apply to the key, which is another step of the same procedure.
+var relatedKinds = map[wire.Kind]wire.Kind{
+	wire.KindInstall:           wire.KindStore,
+	wire.KindMarkStaleDisk:     wire.KindStatus,
+	wire.KindChangeDirectoryID: wire.KindStatus,
+	wire.KindAcceptDisk:        wire.KindStatus,
+	wire.KindResetPartition:    wire.KindRemove,
+	wire.KindMarkIncomplete:    wire.KindActivate,
+	wire.KindConfirmCopies:     wire.KindActivate,
 }
 
 func (s *script) interruptLink(action linkAction, l link) *linkRule {

@@ -32,7 +32,7 @@ func TestIncompleteRecordOfAnActivePartitionLosesItsUnconfirmedVersion(t *testin
 	latest, target := s.writeToAll(), s.servers[0]
 	s.storeDirectly(s.record, 2, 0, target)
 	bootID := target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
-	target.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{BootID: bootID, Undecided: []wire.RecordID{s.record.id}}})
+	target.callDirectly(pki.RoleAdmin, *wire.NewCommandRequest(wire.MapID{}, &wire.MarkIncomplete{BootID: bootID, Records: []wire.RecordID{s.record.id}}))
 	s.require(target.isUndecided(s.record), "the record is not undecided")
 	s.startDefaultAgent()
 	s.requireRecovery(latest)
@@ -78,7 +78,7 @@ func TestRecoverCountsNoIncompleteRecordOfAnActivePartitionAsASource(t *testing.
 	s, highest := newTruncatedListingScript(t)
 	for _, server := range s.servers[1:4] {
 		bootID := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
-		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{BootID: bootID, Undecided: []wire.RecordID{s.record.id}}})
+		server.callDirectly(pki.RoleAdmin, *wire.NewCommandRequest(wire.MapID{}, &wire.MarkIncomplete{BootID: bootID, Records: []wire.RecordID{s.record.id}}))
 	}
 	s.requireVerdict(recovery.RecoverOptions{IsDryRun: true}, recovery.VerdictMayBeStale, highest)
 }

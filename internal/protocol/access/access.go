@@ -62,6 +62,13 @@ var permittedSenders = [256]senders{
 	wire.KindSetFloor:  operators,
 	wire.KindHeartbeat: operators,
 
+	wire.KindMarkStaleDisk:     operators,
+	wire.KindChangeDirectoryID: operators,
+	wire.KindResetPartition:    operators,
+	wire.KindAcceptDisk:        repairAgent,
+	wire.KindMarkIncomplete:    administrator,
+	wire.KindConfirmCopies:     administrator,
+
 	wire.KindEndorse: repairAgent,
 	wire.KindAdmit:   repairAgent,
 }

@@ -88,7 +88,7 @@ func TestWriteAfterAPowerLossIsNotTakenForADiscardedVersion(t *testing.T) {
 func TestDiscardedCopyAheadDoesNotReturnWithTheCurrentEpoch(t *testing.T) {
 	f, dropped, later := openFixture(t, newOptions(t)), newWrite(0, 4), newWrite(0, 1)
 	f.storeAndCommit(dropped) // Compaction gives an older entry the current epoch too.
-	f.call(wire.Request{Kind: wire.KindRemove, Record: dropped.record, Versions: []wire.Version{dropped.version}, Control: &wire.ControlRequest{}})
+	f.call(newCommandRequest(&wire.ResetPartition{Record: dropped.record, Version: dropped.version}))
 	f.activateAll()
 	f.storeAndCommit(later)
 	f.reopen()
@@ -99,7 +99,7 @@ func TestDiscardedCopyAheadDoesNotReturnBeforeTheActivation(t *testing.T) {
 	f, dropped := openFixture(t, newOptions(t)), newWrite(0, 4)
 	f.storeAndCommit(dropped)
 	f.sendMap(signMap(t, 2, withServer, nil))
-	f.call(wire.Request{Kind: wire.KindRemove, Record: dropped.record, Versions: []wire.Version{dropped.version}, Control: &wire.ControlRequest{}})
+	f.call(newCommandRequest(&wire.ResetPartition{Record: dropped.record, Version: dropped.version}))
 	f.reopen()
 	f.requireRecord(dropped.record, write{})
 }

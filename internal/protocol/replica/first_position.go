@@ -27,12 +27,16 @@ func (r *Replica) saveFirstPosition() error {
 }
 
 // acceptDisk records that an agent has compared this opening's positions, and has found no old disk. The caller holds controlMutex.
-func (r *Replica) acceptDisk() {
+func (r *Replica) acceptDisk(command *wire.AcceptDisk) wire.Status {
+	if command.OpeningID != r.opening.OpeningID {
+		return wire.StatusOK
+	}
 	r.isDiskAccepted = true
 	r.mustSaveFirstPosition.Store(false)
 	if r.releaseFirstPosition() {
-		_ = r.saveOrDeferMetadata(r.Map(), r.Revocations()) // The Status reply reports a storage failure.
+		_ = r.saveOrDeferMetadata(r.Map(), r.Revocations()) // The next Status reply reports a storage failure.
 	}
+	return wire.StatusOK
 }
 
 // releaseFirstPosition ends the first position after an Activate, unless a disk that no agent has accepted may still be

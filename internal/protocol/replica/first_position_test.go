@@ -83,7 +83,7 @@ func TestUncheckedDiskRefusesAStoreUnlessItCanSaveItsFirstPosition(t *testing.T)
 func TestMarkedDiskTakesANewDirectoryIDInTheSameRequest(t *testing.T) {
 	f := startFixture(t, newOptions(t))
 	oldID := f.getPosition().Current.DirectoryID
-	f.call(wire.Request{Kind: wire.KindStatus, Control: &wire.ControlRequest{BootID: f.getBootID()}})
+	f.call(newCommandRequest(&wire.MarkStaleDisk{BootID: f.getBootID()}))
 	reopened := f.openCrashedCopy(func(*memfs.FS) {})
 	reopened.requireAllStates(wire.StateIncomplete)
 	requireEqual(t, "the directory ID has changed", reopened.getPosition().Current.DirectoryID != oldID, true)

@@ -228,3 +228,7 @@ func (f *fixture) sendMap(clusterMap *cluster.Map) *wire.Reply {
 	f.t.Helper()
 	return f.call(wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedMap: clusterMap.Signed()}})
 }
+
+func newCommandRequest(command wire.Command) wire.Request {
+	return *wire.NewCommandRequest(wire.MapID{}, command)
+}

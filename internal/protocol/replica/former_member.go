@@ -33,20 +33,24 @@ func (r *Replica) isFormerMember(index uint32) bool {
 	return !r.partitions[index].isMember && r.getFormerPartitions().contains(int(index))
 }
 
-// confirmsFormerCopies reports whether the administrator's Activate names only suspended partitions of which the server is no member.
-func (r *Replica) confirmsFormerCopies(control *wire.ControlRequest) bool {
-	return len(control.Partitions) > 0 && !slices.ContainsFunc(control.Partitions, func(index uint32) bool {
-		return r.partitions[index].isMember || !r.isSuspendedByRecovery(index)
+// areSuspendedAndLeft reports whether partitions names only suspended partitions of which the server is no member.
+// The caller holds controlMutex.
+func (r *Replica) areSuspendedAndLeft(partitions []uint32) bool {
+	return len(partitions) > 0 && !slices.ContainsFunc(partitions, func(index uint32) bool {
+		return index >= uint32(len(r.partitions)) || r.partitions[index].isMember || !r.isSuspendedByRecovery(index)
 	})
 }
 
-// markCopiesRead executes such an Activate. The partitions stay incomplete. The caller holds controlMutex.
-func (r *Replica) markCopiesRead(control *wire.ControlRequest) wire.Status {
-	if control.BootID != r.bootID.Load() {
+// confirmCopies leaves the partitions incomplete. The caller holds controlMutex.
+func (r *Replica) confirmCopies(command *wire.ConfirmCopies) wire.Status {
+	if command.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}
+	if !r.areSuspendedAndLeft(command.Partitions) {
+		return wire.StatusInvalid
+	}
 	hasDurableChange, save := false, r.saveOrDeferMetadata
-	for _, index := range control.Partitions {
+	for _, index := range command.Partitions {
 		p := &r.partitions[index]
 		p.mutex.Lock()
 		wasRead := p.wasRead || p.mayHaveRecords() && !p.hadReadErrors // A restart may make further copies readable.
@@ -58,8 +62,8 @@ func (r *Replica) markCopiesRead(control *wire.ControlRequest) wire.Status {
 		p.isReturned, p.hadRecordsAtOpening = false, false
 		p.mutex.Unlock()
 	}
-	if hasDurableChange && save(r.Map(), r.Revocations()) != nil {
-		return wire.StatusStorageError
+	if !hasDurableChange {
+		return r.finishActivation(nil)
 	}
-	return wire.StatusOK
+	return r.finishActivation(save(r.Map(), r.Revocations()))
 }

@@ -33,7 +33,7 @@ func startFormerMember(t *testing.T, partitionCount int) (f *fixture, partitions
 }
 
 func (f *fixture) sendCopiesRead(partitions []uint32) wire.Status {
-	request := wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{Partitions: partitions, BootID: f.getBootID()}}
+	request := newCommandRequest(&wire.ConfirmCopies{BootID: f.getBootID(), Partitions: partitions})
 	return f.send(pki.RoleAdmin, request).reply.Status
 }
 
@@ -41,7 +41,7 @@ func TestFormerMemberOnAFullDiskSavesReadPartitionsLater(t *testing.T) {
 	f, partitions := startFormerMember(t, testPartitionCount)
 	requireNoError(t, f.Sync(f.now))
 	freeDisk := f.keepDiskFull()
-	requireEqual(t, "Activate status", f.sendCopiesRead(partitions), wire.StatusOK)
+	requireEqual(t, "ConfirmCopies status", f.sendCopiesRead(partitions), wire.StatusOK)
 	freeDisk()
 	requireNoError(t, f.Maintain(f.now))
 	f.reopen()
@@ -52,7 +52,7 @@ func TestFormerMemberOnAFullDiskSavesReadPartitionsLater(t *testing.T) {
 func TestReadPartitionsAddLittleMetadata(t *testing.T) {
 	f, partitions := startFormerMember(t, 4096)
 	initialBytes := len(f.log.Metadata())
-	requireEqual(t, "Activate status", f.sendCopiesRead(partitions), wire.StatusOK)
+	requireEqual(t, "ConfirmCopies status", f.sendCopiesRead(partitions), wire.StatusOK)
 	if addedBytes := len(f.log.Metadata()) - initialBytes; addedBytes == 0 || addedBytes > 1024 {
 		t.Fatalf("the metadata grew by %d bytes, expected 1 to 1024", addedBytes)
 	}

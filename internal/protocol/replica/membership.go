@@ -213,39 +213,3 @@ func (r *Replica) releaseRecords(detached *partition) {
 		r.log.Release(stored.location)
 	}
 }
-
-// discardCopyAhead executes a Remove without a mark. It empties the partition if the record is
-// incomplete and has one of request.Versions, so a duplicate has no effect. The caller holds controlMutex.
-//
-// To the protocol this is a lost disk. The partition's entries of earlier epochs are void at once.
-// The discards cover those that compaction has copied in this epoch.
-func (r *Replica) discardCopyAhead(request *wire.Request) wire.Status {
-	clusterMap, p := r.Map(), r.getPartition(request.Record)
-	if clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(request.Record)) {
-		return wire.StatusRecovering // The administrator has not accepted the loss of this copy.
-	}
-	p.mutex.Lock()
-	held := p.appendPendingVersions([]wire.Version{p.committed.getVersion(request.Record).version}, request.Record)
-	isHeld := func(version wire.Version) bool { return slices.Contains(held, version) }
-	if p.getRecordState(request.Record) != wire.StateIncomplete || !slices.ContainsFunc(request.Versions, isHeld) {
-		p.mutex.Unlock()
-		return wire.StatusOK
-	}
-	r.bootID.Store(r.options.Random())
-	p.markIncomplete()
-	p.acceptor.DropFloor()
-	p.undecided = nil
-	for _, stored := range p.listVersions() {
-		r.discards.provisional = append(r.discards.provisional, r.newDiscard(p, stored))
-	}
-	detached := p.detachRecords()
-	p.mutex.Unlock()
-	index := clusterMap.GetPartition(request.Record)
-	r.deletedAt[index] = clusterMap.Epoch
-	if r.saveMetadata(clusterMap, r.Revocations()) != nil {
-		return wire.StatusStorageError
-	}
-	r.releaseRecords(detached)
-	r.options.Logger.Warn("discarded a partition's copy, which had a version that a recovery has dropped", "partition", index)
-	return wire.StatusOK
-}

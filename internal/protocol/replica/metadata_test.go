@@ -18,7 +18,7 @@ func TestMetadataSavesTheStateOfARecovery(t *testing.T) {
 		},
 		"Returned": {
 			func(_ *testing.T, f *fixture) {
-				f.call(wire.Request{Kind: wire.KindStatus, Control: &wire.ControlRequest{BootID: f.getBootID()}})
+				f.call(newCommandRequest(&wire.MarkStaleDisk{BootID: f.getBootID()}))
 			},
 			func(stored metadata) bool { return len(stored.Returned) > 0 },
 		},

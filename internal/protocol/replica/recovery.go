@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +9,6 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/storage"
 )
 
 // handleRepairRequest executes a Summarize, List, Activate, Mark or Remove. It holds
@@ -32,8 +29,6 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 	switch {
 	case request.Kind == wire.KindActivate:
 		return r.handleActivate(role, *control)
-	case request.Kind == wire.KindRemove && control.MarkNumber == 0:
-		return r.discardCopyAhead(request)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
 		return r.handleRemovalStep(now, request, reply)
 	case request.Kind == wire.KindSummarize && control.IsByBucket && len(control.Partitions) == 1:
@@ -121,14 +116,11 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	if control.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}
-	if len(r.Map().ForkedMemberships) > int(control.Limit) {
+	if len(r.Map().ForkedMemberships) > int(control.FencedForkCount) {
 		return wire.StatusRecovering
 	}
 	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return !r.partitions[index].isMember }) {
 		return wire.StatusNotMember
-	}
-	if len(control.Partitions) == 0 && len(control.Undecided) > 0 {
-		return r.markRecordsIncomplete(control.Undecided)
 	}
 	undecidedRecords := map[*partition][]wire.RecordID{}
 	for _, record := range control.Undecided {
@@ -172,109 +164,14 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	} else if hasDurableChange {
 		err = r.saveOrDeferMetadata(r.Map(), r.Revocations())
 	}
-	if err != nil {
+	return r.finishActivation(err)
+}
+
+// finishActivation returns the status of a request whose sender has delivered its revocations. saveErr may be nil.
+func (r *Replica) finishActivation(saveErr error) wire.Status {
+	if saveErr != nil {
 		return wire.StatusStorageError
 	}
+	r.hasBeenActivated.Store(true)
 	return wire.StatusOK
-}
-
-// markRecordsIncomplete takes records out of service that a recovery has found disputed. The caller holds controlMutex.
-func (r *Replica) markRecordsIncomplete(records []wire.RecordID) wire.Status {
-	for _, record := range records {
-		p := r.getPartition(record)
-		p.setUndecided(record, wire.StateIncomplete)
-		delete(p.unreadableRecords, record)
-	}
-	if r.saveMetadata(r.Map(), r.Revocations()) != nil {
-		return wire.StatusStorageError
-	}
-	return wire.StatusOK
-}
-
-func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
-	r.controlMutex.Lock()
-	defer r.controlMutex.Unlock()
-	control := cmp.Or(request.Control, &wire.ControlRequest{})
-	if request.Control != nil && canRepair(role) && control.BootID == r.bootID.Load() {
-		if r.markOldDisk() != nil || r.changeDirectoryID() != nil {
-			return wire.StatusStorageError
-		}
-	}
-	if control.OldDirectoryID != 0 && canRepair(role) && control.OldDirectoryID == r.log.GetPosition().DirectoryID {
-		// On a full disk reads continue, and the agent repeats its request.
-		if err := r.setDirectoryID(r.options.Random()); !errors.Is(err, storage.ErrDiskFull) && r.recordFailure(err) != nil {
-			return wire.StatusStorageError
-		}
-	}
-	if role == pki.RoleRepair && control.AcceptedOpeningID == r.opening.OpeningID {
-		r.acceptDisk()
-	}
-	reply.Map = r.Map().ID()
-	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
-	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
-	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
-	reply.Control.HasSpaceForMap = reply.Control.Server.DiskFull && !reply.Control.Server.StorageFailed && r.log.HasSpaceForMetadata()
-	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
-	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)
-	if role == pki.RoleRepair {
-		reply.Control.Entries = r.listOpenProposals(control)
-	}
-	return wire.StatusOK
-}
-
-// markOldDisk keeps the data, which a recovery may need. The caller holds controlMutex.
-func (r *Replica) markOldDisk() error {
-	r.bootID.Store(r.options.Random())
-	r.markAllReturned()
-	r.markAllIncomplete()
-	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
-	return r.saveMetadata(r.Map(), r.Revocations())
-}
-
-// changeDirectoryID follows markOldDisk. Agents then treat the directory as a replacement,
-// so they keep the saved position until it has served. The caller holds controlMutex.
-func (r *Replica) changeDirectoryID() error {
-	return r.recordFailure(r.setDirectoryID(r.bootID.Load()))
-}
-
-func (r *Replica) setDirectoryID(id uint64) error {
-	if err := r.log.ChangeDirectoryID(id); err != nil {
-		return err
-	}
-	if r.opening.AtOpening.DirectoryID = id; r.opening.BeforeRepair != (wire.LogPosition{}) {
-		r.opening.BeforeRepair.DirectoryID = id
-	}
-	return nil
-}
-
-// Status counts the partitions, records and undecided records of the server's current groups.
-func (r *Replica) Status() wire.ServerStatus {
-	status := wire.ServerStatus{StorageFailed: r.Err() != nil, DiskFull: r.IsDiskFull(), Release: r.options.Release}
-	for _, index := range *r.members.Load() {
-		r.partitions[index].addToStatus(&status)
-	}
-	if !r.Map().IsActivated() { // No partition serves clients yet.
-		status.ActiveCount, status.RecoveringCount = 0, status.ActiveCount+status.RecoveringCount
-	}
-	status.Undecided = status.Undecided[:min(len(status.Undecided), wire.MaxListEntryCount)]
-	return status
-}
-
-func (p *partition) addToStatus(status *wire.ServerStatus) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	switch p.state {
-	case wire.StateActive:
-		status.ActiveCount++
-	case wire.StateRecovering:
-		status.RecoveringCount++
-	case wire.StateIncomplete:
-		status.IncompleteCount++
-	}
-	status.RecordCount += uint64(p.committed.count - p.committed.auxiliaryCount)
-	status.StoredBytes += p.storedBytes
-	status.UndecidedCount += uint32(len(p.undecided))
-	if len(p.undecided) > 0 && len(status.Undecided) < wire.MaxListEntryCount {
-		status.Undecided = append(status.Undecided, slices.SortedFunc(maps.Keys(p.undecided), wire.RecordID.Compare)...)
-	}
 }

@@ -96,9 +96,9 @@ func TestRemovalsAndLaterStoresSurviveCompaction(t *testing.T) {
 	}
 }
 
-func TestRemoveWithoutAMarkEmptiesOnlyAnIncompletePartition(t *testing.T) {
+func TestResetPartitionEmptiesOnlyAnIncompletePartition(t *testing.T) {
 	f, dropped, kept := startFixture(t, newOptions(t)), newWrite(0, 5), newWrite(0, 2)
-	discard := wire.Request{Kind: wire.KindRemove, Record: dropped.record, Versions: []wire.Version{dropped.version}, Control: &wire.ControlRequest{}}
+	discard := newCommandRequest(&wire.ResetPartition{Record: dropped.record, Version: dropped.version})
 	f.storeAndCommit(dropped)
 	f.call(discard)
 	f.requireRecord(dropped.record, dropped)

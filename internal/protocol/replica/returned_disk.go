@@ -43,9 +43,6 @@ func (r *Replica) mayStore(role pki.Role, request *wire.Request) bool {
 
 // handleActivate omits such partitions from an agent's Activate, and refuses it if nothing remains. The caller holds controlMutex.
 func (r *Replica) handleActivate(role pki.Role, control wire.ControlRequest) wire.Status {
-	if role == pki.RoleAdmin && r.confirmsFormerCopies(&control) {
-		return r.markCopiesRead(&control)
-	}
 	if role != pki.RoleAdmin && len(control.Partitions) > 0 {
 		control.Partitions = slices.DeleteFunc(slices.Clone(control.Partitions), r.hasUnreadCopies)
 		if len(control.Partitions) == 0 {

@@ -64,7 +64,7 @@ func TestEmptyDiskHasALostTermUntilItGetsAFloor(t *testing.T) {
 
 func TestOldDiskLosesItsTerm(t *testing.T) {
 	f := startBallotFixture(t)
-	f.call(wire.Request{Kind: wire.KindStatus, Control: &wire.ControlRequest{BootID: f.getBootID()}})
+	f.call(newCommandRequest(&wire.MarkStaleDisk{BootID: f.getBootID()}))
 	f.requireTerm(wire.TermLost, testTerm, 0)
 	f.reopen()
 	f.requireTerm(wire.TermLost, testTerm, 0)

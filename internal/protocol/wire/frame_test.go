@@ -28,7 +28,13 @@ var (
 		{Kind: KindSummarize, Control: &ControlRequest{Partitions: []uint32{1, 2}}},
 		{Kind: KindList, Record: RecordID{1}, Control: &ControlRequest{Partitions: []uint32{1}, Limit: 5}},
 		{Kind: KindRemove, Versions: []Version{{Counter: 1}}, Control: &ControlRequest{BootID: 3, MarkNumber: 4}},
-		{Kind: KindActivate, Control: &ControlRequest{BootID: 3, Undecided: []RecordID{{1}}, Decided: []RecordID{{2}}}},
+		{Kind: KindActivate, Control: &ControlRequest{BootID: 3, Undecided: []RecordID{{1}}, Decided: []RecordID{{2}}, FencedForkCount: 1}},
+		*NewCommandRequest(testMap, &MarkStaleDisk{BootID: 1}),
+		*NewCommandRequest(testMap, &ChangeDirectoryID{DirectoryID: 2}),
+		*NewCommandRequest(testMap, &AcceptDisk{OpeningID: 3}),
+		*NewCommandRequest(testMap, &ResetPartition{Record: RecordID{4}, Version: low}),
+		*NewCommandRequest(testMap, &MarkIncomplete{BootID: 5, Records: []RecordID{{6}}}),
+		*NewCommandRequest(testMap, &ConfirmCopies{BootID: 7, Partitions: []uint32{8}}),
 	}
 	sampleReplies = []Reply{
 		{Kind: KindQuery, ID: 1, Counter: 5, PendingCount: 6},
@@ -38,6 +44,7 @@ var (
 		{Kind: KindFetch, Committed: high, Versions: []Version{low, high}},
 		{Kind: KindFollowUp, ID: 1 << 60, Committed: low, Versions: []Version{high}},
 		{Kind: KindActivate, Status: StatusStaleBootID},
+		{Kind: KindResetPartition},
 		{Kind: KindAnnounce, Committed: low, Queue: &QueueReply{TurnCount: 1, HasPatch: true, Receipts: [][]byte{{1}}}},
 		{Kind: KindCollect, Queue: &QueueReply{Receipts: [][]byte{{1}, {2}}, Patches: [][]byte{{3}}}},
 		{Kind: KindReceipt, Queue: &QueueReply{}},

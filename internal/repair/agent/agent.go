@@ -86,7 +86,7 @@ type watch struct {
 	hasOldDisk    bool
 	isRolledBack  bool // its position has fallen without a restart
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
-	acceptance *wire.ControlRequest
+	acceptance *wire.AcceptDisk
 
 	openProposals []wire.ListEntry // of the last poll
 	pace          task.Pacer       // of anti-entropy

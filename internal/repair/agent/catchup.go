@@ -156,7 +156,7 @@ func (a *Agent) attemptCatchUps(servers []cluster.Server) (supplied, completed [
 
 func (a *Agent) catchUpOnce(server cluster.Server) error {
 	deliveredVersion := a.env.Store().Revocations().GetVersion()
-	status, err := a.PollServer(server, nil)
+	status, err := a.PollServer(server)
 	if err != nil {
 		return err
 	}

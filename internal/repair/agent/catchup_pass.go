@@ -318,9 +318,7 @@ func (p *catchUpPass) checkTargetComplete(found verdict.Difference) error {
 // discardCopyAhead empties the partition of a new member whose committed version a later read did not return. The member
 // would otherwise acknowledge lower versions without storing them, and look like a forger. It gets a new boot ID.
 func (p *catchUpPass) discardCopyAhead(found verdict.Difference) error {
-	request := &wire.Request{
-		Kind: wire.KindRemove, Map: p.ClusterMap.ID(), Record: found.Record, Versions: []wire.Version{found.Unconfirmed}, Control: &wire.ControlRequest{},
-	}
+	request := wire.NewCommandRequest(p.ClusterMap.ID(), &wire.ResetPartition{Record: found.Record, Version: found.Unconfirmed})
 	if _, err := p.Call(p.Target, request); err != nil {
 		return fmt.Errorf("%w: %w", scan.ErrTargetFailed, err)
 	}
@@ -362,7 +360,7 @@ func (p *catchUpPass) sendQueuedActivations() {
 func (p *catchUpPass) activate(activation wire.ControlRequest) error {
 	activation.BootID = p.catchUp.bootID
 	if p.catchUp.agent.forkFence.fencedMap == p.ClusterMap.ID() {
-		activation.Limit = uint32(len(p.ClusterMap.ForkedMemberships))
+		activation.FencedForkCount = uint32(len(p.ClusterMap.ForkedMemberships))
 	}
 	if _, err := p.Call(p.Target, &wire.Request{Kind: wire.KindActivate, Map: p.ClusterMap.ID(), Control: &activation}); err != nil {
 		return fmt.Errorf("%w: %w", scan.ErrTargetFailed, err)

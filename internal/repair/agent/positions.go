@@ -35,25 +35,32 @@ func (a *Agent) getSavedPositions(server cluster.Server) savedPositions {
 // one old disk in a group. If two sites have one, they become incomplete, so that they are no sources.
 func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Reply, error) {
 	if a.options.Positions == nil {
-		return a.PollServer(server, nil)
+		return a.PollServer(server)
 	}
 	saved := a.getSavedPositions(server) // It must be older than the reply, also if agents share the store.
-	reply, pollErr := a.PollServer(server, watch.acceptance)
-	watch.acceptance = nil
+	if watch.acceptance != nil {
+		a.SendCommand(server, watch.acceptance) // The next comparison repeats it if it fails.
+		watch.acceptance = nil
+	}
+	reply, pollErr := a.PollServer(server)
 	// A server that lacks a revocation may have active partitions, so its position still counts.
 	if reply == nil {
 		return nil, pollErr
 	}
-	control := &wire.ControlRequest{}
+	var command wire.Command
 	switch needsNewID := a.comparePosition(server, watch, saved, reply.Control); {
 	case watch.isRolledBack || a.isSecondOldDisk(server):
-		control.BootID = reply.Control.BootID
+		command = &wire.MarkStaleDisk{BootID: reply.Control.BootID}
 	case needsNewID:
-		control.OldDirectoryID = reply.Control.Position.Current.DirectoryID
+		command = &wire.ChangeDirectoryID{DirectoryID: reply.Control.Position.Current.DirectoryID}
 	default:
 		return reply, pollErr
 	}
-	reply, err := a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: control})
+	mapID := a.env.Store().Map().ID()
+	if _, err := a.Call(server, wire.NewCommandRequest(mapID, command)); err != nil {
+		return nil, err
+	}
+	reply, err := a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: mapID})
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +96,7 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 		a.savePosition(server, reported, isComparable)
 	}
 	if watch.acceptance = nil; !isOld && reported.BeforeRepair != (wire.LogPosition{}) {
-		watch.acceptance = &wire.ControlRequest{AcceptedOpeningID: reported.OpeningID}
+		watch.acceptance = &wire.AcceptDisk{OpeningID: reported.OpeningID}
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
 	return needsNewID

@@ -42,7 +42,7 @@ func TestAgentSelectsEndorsersThatHaveTheirData(t *testing.T) {
 	env := &restartedEnvironment{mockEnvironment{store: cluster.NewMemoryStore(clusterMap)}, GetMembers(clusterMap, 200)[:expectedCount]}
 	caller := NewCaller(env)
 	for _, server := range clusterMap.Servers {
-		if _, err := caller.PollServer(server, nil); err != nil {
+		if _, err := caller.PollServer(server); err != nil {
 			t.Fatal(err)
 		}
 	}

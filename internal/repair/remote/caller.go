@@ -98,6 +98,9 @@ func (c *Caller) getPeer(serverID string) *peer {
 // send calls done with a reply whose status is wire.StatusOK, or with an error.
 // It may call done before it returns.
 func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
+	if request.Command != nil && !c.env.Store().Map().UsesBallots() {
+		request = translateToRevision4(request)
+	}
 	peer, now := c.getPeer(server.ID), c.env.Now()
 	finish := func(reply *wire.Reply, err error) {
 		if err == nil {
@@ -172,6 +175,11 @@ func (c *Caller) Call(server cluster.Server, request *wire.Request) (reply *wire
 		return nil, c.env.Err()
 	}
 	return reply, err
+}
+
+// SendCommand sends command under the current map, and does not wait for its result.
+func (c *Caller) SendCommand(server cluster.Server, command wire.Command) {
+	c.send(server, wire.NewCommandRequest(c.env.Store().Map().ID(), command), func(*wire.Reply, error) {})
 }
 
 // FanOut is one request to each of several servers.

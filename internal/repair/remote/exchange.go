@@ -24,10 +24,10 @@ func GetServers(clusterMap *cluster.Map) []cluster.Server {
 
 // PollServer returns server's Status reply, after bringing whichever side
 // is behind up to date on the map and the revocation list. It fails for a server that
-// awaits activation and still lacks a revocation, so that no catch-up starts, and then returns the reply too. control may be nil.
+// awaits activation and still lacks a revocation, so that no catch-up starts, and then returns the reply too.
 // It also obtains this agent's admission by a server that has restarted.
-func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
-	status, err := c.fetchStatusAndExchange(server, control)
+func (c *Caller) PollServer(server cluster.Server) (*wire.Reply, error) {
+	status, err := c.fetchStatusAndExchange(server)
 	if status != nil {
 		peer, counts := c.getPeer(server.ID), &status.Control.Server
 		peer.needsAdmission = status.NeedsAdmission
@@ -39,9 +39,9 @@ func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest)
 	return status, err
 }
 
-func (c *Caller) fetchStatusAndExchange(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
+func (c *Caller) fetchStatusAndExchange(server cluster.Server) (*wire.Reply, error) {
 	store := c.env.Store()
-	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID(), Control: control})
+	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()})
 	if err != nil || status.Map == store.Map().ID() && status.Control.RevocationVersion == store.Revocations().GetVersion() {
 		return status, err
 	}

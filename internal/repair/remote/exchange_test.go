@@ -74,7 +74,7 @@ func checkPoll(t *testing.T, agentList, serverList *revocation.List, expectedMis
 	if _, err := env.store.InstallRevocations(agentList.Signed()); err != nil {
 		t.Fatal(err)
 	}
-	_, err = NewCaller(env).PollServer(clusterMap.Servers[0], nil)
+	_, err = NewCaller(env).PollServer(clusterMap.Servers[0])
 	if count := agentList.CountMissing(env.serverList); count != expectedMissingCount || (err == nil) != (count == 0) {
 		t.Errorf("PollServer returned %v for a server that lacks %d entries", err, count)
 	}
