@@ -18,7 +18,10 @@ import (
 // This file models the scenarios of a hot record without CPU time, so that their latencies repeat exactly.
 // Each pair of a workstation and a server has its own round trip of 2 to 30 ms, as in the harness.
 
-const hotValueBytes = 2048
+const (
+	hotValueBytes = 2048
+	slowRoundTrip = 400 * time.Millisecond
+)
 
 // hotWorkload is the load on one record of a group of ten. The rates are per second.
 type hotWorkload struct {
@@ -29,7 +32,10 @@ type hotWorkload struct {
 	putRate, editRate, patchRate  float64
 	burstWriterCount, editorCount int // each of them writes without a pause
 	isEdited                      bool
-	hasForger, hasPausedServer    bool
+	lie                           byzantine.Behavior // of one server, unless empty
+	hasPausedServer               bool
+	hasSlowServer                 bool          // its round trips are slowRoundTrip longer
+	isLocal                       bool          // divides the round trips by 20
 	serverMegabits                int           // per second; 0 for no limit
 	clockSkew                     time.Duration // the largest difference between two workstations' clocks
 }
@@ -89,7 +95,11 @@ func (m *hotRecordModel) addWorkstation() *workstation {
 	h.clockOffset = time.Second + m.drawUniformDuration(m.workload.clockSkew)
 	w := m.attachTransport(h)
 	for range m.servers {
-		w.roundTrips = append(w.roundTrips, 2*time.Millisecond+m.drawUniformDuration(28*time.Millisecond))
+		roundTrip := 2*time.Millisecond + m.drawUniformDuration(28*time.Millisecond)
+		if m.workload.isLocal {
+			roundTrip /= 20
+		}
+		w.roundTrips = append(w.roundTrips, roundTrip)
 	}
 	w.loadCookies(1000 * time.Hour)
 	return w
@@ -97,15 +107,20 @@ func (m *hotRecordModel) addWorkstation() *workstation {
 
 func (m *hotRecordModel) injectFaults() {
 	m.correct = m.servers
-	if m.workload.hasForger {
+	if m.workload.lie != "" {
 		m.makeByzantine(m.correct[0])
-		m.adversary.behaviors = []byzantine.Behavior{byzantine.Forge}
+		m.adversary.behaviors = []byzantine.Behavior{m.workload.lie}
 		m.adversary.selectStrategy = func(*call) strategy { return useBehavior }
 		m.correct = m.correct[1:]
 	}
 	if paused := m.correct[0]; m.workload.hasPausedServer {
 		m.addRule(dropMessage, func(sent message) bool { return sent.server == paused })
 		m.correct = m.correct[1:]
+	}
+	if m.workload.hasSlowServer {
+		for _, w := range slices.Concat(m.readers, m.writers) {
+			w.roundTrips[m.correct[0].index] += slowRoundTrip
+		}
 	}
 	if m.workload.serverMegabits != 0 {
 		link := bottleneck{timePerByte: 8 * time.Microsecond / time.Duration(m.workload.serverMegabits), queueBytes: math.MaxInt32}
@@ -216,17 +231,25 @@ func (r *hotResult) getReadRatio() float64 {
 
 // hotWorkloads have the names of the scenarios that they model, if there is one.
 var hotWorkloads = []hotWorkload{
-	{name: "hot-edits", duration: 8 * time.Second, clientCount: 300, readRate: 1000, editorCount: 1, hasForger: true, hasPausedServer: true},
-	{name: "hot-edits-idle", duration: 8 * time.Second, clientCount: 2000, readRate: 250, editorCount: 1, hasForger: true, hasPausedServer: true},
+	{name: "hot-edits", duration: 8 * time.Second, clientCount: 300, readRate: 1000, editorCount: 1, lie: byzantine.Forge, hasPausedServer: true},
+	{name: "hot-edits-idle", duration: 8 * time.Second, clientCount: 2000, readRate: 250, editorCount: 1, lie: byzantine.Forge, hasPausedServer: true},
 	{name: "hot-mixed", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 100, editRate: 2},
 	{name: "hot-mixed-edited", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 100, editRate: 2, isEdited: true},
-	{name: "hot-puts-faulty", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 100, hasForger: true, hasPausedServer: true},
-	{name: "patches", duration: 8 * time.Second, clientCount: 200, readRate: 400, patchRate: 100, isEdited: true, hasForger: true},
-	{name: "rare-edits", duration: time.Minute, clientCount: 200, readRate: 20, editRate: 3, hasForger: true, hasPausedServer: true},
+	{name: "hot-puts-faulty", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 100, lie: byzantine.Forge, hasPausedServer: true},
+	{name: "patches", duration: 8 * time.Second, clientCount: 200, readRate: 400, patchRate: 100, isEdited: true, lie: byzantine.Forge},
+	{name: "rare-edits", duration: time.Minute, clientCount: 200, readRate: 20, editRate: 3, lie: byzantine.Forge, hasPausedServer: true},
+	{
+		name: "slow-link-and-liar", duration: 8 * time.Second, clientCount: 64, readRate: 400, putRate: 10, editRate: 25,
+		lie: byzantine.Inflate, hasSlowServer: true, isLocal: true,
+	},
+	{
+		name: "mixed-faulty", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 10, editRate: 25,
+		lie: byzantine.Forge, hasPausedServer: true,
+	},
 	{name: "burst", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100},
 	{
 		name: "burst-faulty", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100,
-		hasForger: true, hasPausedServer: true, clockSkew: time.Second,
+		lie: byzantine.Forge, hasPausedServer: true, clockSkew: time.Second,
 	},
 	{name: "burst-edited", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100, isEdited: true},
 }
