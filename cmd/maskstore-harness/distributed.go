@@ -126,6 +126,20 @@ func newInjectCommand() *cobra.Command {
 	rendezvous.bindRendezvous(command)
 	flags.bindDaemonDirectory(command)
 	requireFlags(command, "daemon-dir")
+	command.Flags().BoolVar(&rendezvous.IsResumed, "resume", false, "join a run that has started, after a power loss of this machine")
+	return command
+}
+
+func newProbeCommand() *cobra.Command {
+	var (
+		flags      scenarioFlags
+		rendezvous rendezvousFlags
+	)
+	command := &cobra.Command{Use: "probe SCENARIO", Short: "Measure what the network allows a read, beside a distributed run", Args: cobra.ExactArgs(1)}
+	flags.bindScenario(command, func(loaded *scenario.Scenario) error {
+		return runner.RunProbe(command.Context(), loaded, flags.options, rendezvous.getRendezvous())
+	})
+	rendezvous.bindRendezvous(command)
 	return command
 }
 
@@ -150,7 +164,7 @@ func newCollectCommand() *cobra.Command {
 	rendezvous.bindStart(command)
 	output.bindReport(command)
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:7900", "the `HOST:PORT` for clock readings and recordings")
-	command.Flags().IntVar(&collect.InjectorCount, "injectors", 0, "the number of inject commands to wait for")
+	command.Flags().IntVar(&collect.InjectorCount, "injectors", 0, "the number of inject and probe commands to wait for")
 	command.Flags().DurationVar(&collect.Timeout, "timeout", 5*time.Minute, "how long to wait for recordings after the load has ended")
 	return command
 }

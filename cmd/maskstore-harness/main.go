@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 		newEnrollCommand,
 		newLoadCommand,
 		newInjectCommand,
+		newProbeCommand,
 		newCollectCommand,
 		newBarrierCommand,
 		newServerCommand,

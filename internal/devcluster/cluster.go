@@ -37,6 +37,7 @@ type Options struct {
 
 	ServerCount      int  // default: the group size
 	SiteCount        int  // default: one site for each server
+	RegionCount      int  // of a new cluster, whose sites take turns; default: none
 	Faults           *int // default 2
 	GroupSize        int  // default provision.GetMinGroupSize
 	PartitionCount   int  // default cluster.DefaultPartitionCount

@@ -164,6 +164,11 @@ func create(options Options) (ports *PortRange, err error) {
 		return nil, fmt.Errorf("the cluster needs ports %d to %d; choose another base-port: %w", l.BasePort, l.BasePort+l.countPorts()-1, err)
 	}
 	spec := l.newSpec()
+	if options.RegionCount > 0 {
+		for index := range spec.Servers {
+			spec.Servers[index].Region = formatName("region-", index%l.SiteCount%options.RegionCount, options.RegionCount)
+		}
+	}
 	spec.OmitsBallots = options.OmitsBallots
 	if err := provision.CreateCluster(options.Directory, spec); errors.Is(err, fs.ErrExist) {
 		return ports, fmt.Errorf("%s has no %s but is in use; choose a new directory: %w", options.Directory, layoutFileName, err)

@@ -11,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/probe"
 )
 
 const (
@@ -33,6 +34,8 @@ type Part struct {
 	// RoundTrips is what a load process measured before the run, by server index. It is 0 for a server that did not answer.
 	RoundTrips        []time.Duration
 	SharesCertificate bool // among the clients of a load process
+	// Probe is set only by a probe, which counts as an injector.
+	Probe *probe.Result `json:",omitempty"`
 	load.Recording
 }
 

@@ -39,7 +39,9 @@ func NeedsNetwork(kind string) bool {
 func NeedsProcess(kind string) bool { return kind == Lie || kind == Pause }
 
 // NeedsChildProcess reports whether the kind of fault acts through a ChildProcess, and ends with a restart.
-func NeedsChildProcess(kind string) bool { return kind == Kill || kind == Rollback || kind == Wipe }
+func NeedsChildProcess(kind string) bool {
+	return kind == Kill || kind == PowerOff || kind == Rollback || kind == Wipe
+}
 
 // NeedsAgents reports whether the kind of fault acts on repair agents that this process started.
 func NeedsAgents(kind string) bool { return kind == KillAgents || kind == PauseAgents }
@@ -66,7 +68,7 @@ func (e *Event) beginOnProcess(process Process) error {
 	switch e.Kind {
 	case Lie:
 		return process.SetBehavior(byzantine.Behavior(e.Behavior))
-	case Pause, PauseAgents:
+	case Pause, PauseAgents, PowerOff: // A killed server's host would refuse packets, instead of staying silent.
 		return process.Pause()
 	case Kill, KillAgents:
 		return process.(ChildProcess).Kill()
@@ -86,10 +88,19 @@ func (e *Event) endOnProcess(process Process) error {
 		return process.Resume()
 	case Kill, KillAgents, Wipe:
 		return process.(ChildProcess).Start()
+	case PowerOff:
+		return restartProcess(process.(ChildProcess))
 	case Rollback:
 		return restoreSnapshot(process.(ChildProcess))
 	}
 	return nil
+}
+
+func restartProcess(process ChildProcess) error {
+	if err := process.Kill(); err != nil {
+		return err
+	}
+	return process.Start()
 }
 
 func removeData(process ChildProcess) error {

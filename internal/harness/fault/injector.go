@@ -32,8 +32,8 @@ type Injector struct {
 	CrashWriter func(ctx context.Context, random *rand.Rand) error
 	// CrashWriters performs the partial writes of a CrashedWriters event.
 	CrashWriters func(ctx context.Context, event Event, random *rand.Rand) error
-	// RestartClients restarts every client of this process within duration.
-	RestartClients func(ctx context.Context, duration time.Duration) error
+	// RestartClients restarts share of this process's clients within duration.
+	RestartClients func(ctx context.Context, share float64, duration time.Duration) error
 	// RunCommand runs the command of event, if that is this process's job.
 	RunCommand func(ctx context.Context, event Event) error
 	Logger     *slog.Logger
@@ -93,7 +93,7 @@ func (i *Injector) runEvent(ctx context.Context, event Event) error {
 		return i.CrashWriters(ctx, event, rand.New(rand.NewPCG(event.seed, 0)))
 	}
 	if event.Kind == RestartClients && i.RestartClients != nil {
-		return i.RestartClients(ctx, event.Duration.Duration)
+		return i.RestartClients(ctx, event.Share, event.Duration.Duration)
 	}
 	if event.Command != "" {
 		err := i.RunCommand(ctx, event)

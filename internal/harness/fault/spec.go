@@ -18,6 +18,7 @@ const (
 	Lie              = "lie"
 	Kill             = "kill"
 	Pause            = "pause"
+	PowerOff         = "power-off"
 	KillAgents       = "kill-agents"
 	PauseAgents      = "pause-agents"
 	Cut              = "cut"
@@ -79,7 +80,7 @@ type Spec struct {
 	Behavior          string        `toml:"behavior"`
 	Delay             load.Duration `toml:"delay"`
 	MegabitsPerSecond float64       `toml:"megabits_per_second"`
-	Share             float64       `toml:"share"` // of the packets
+	Share             float64       `toml:"share"` // of the packets, or of the clients that restart
 	AboveBytes        int           `toml:"above_bytes"`
 
 	WriteCount     int `toml:"writes"`
@@ -106,7 +107,7 @@ func (s Spec) AddHotMembers(hotGroup []uint16) (Spec, error) {
 
 // Normalize fills in the defaults and validates the fields that do not depend on the cluster.
 func (s *Spec) Normalize() error {
-	kinds := slices.Concat(injectedKinds, packetKinds, untargetedKinds, []string{Bandwidth, ServerCommand})
+	kinds := slices.Concat(injectedKinds, packetKinds, untargetedKinds, []string{Bandwidth, ServerCommand, PowerOff})
 	errs := []error{load.CheckChoice("kind", s.Kind, kinds...)}
 	switch s.Kind {
 	case Lie:
@@ -132,7 +133,11 @@ func (s *Spec) Normalize() error {
 		errs = append(errs, load.CheckRange("above_bytes", s.AboveBytes, 0, 1<<16))
 	case AdminCommand, ServerCommand, AgentCommand:
 		s.Duration.Duration = cmp.Or(s.Duration.Duration, time.Second)
-	case Rollback, Wipe, RestartClients, StartClients:
+	case RestartClients:
+		s.Share = cmp.Or(s.Share, 1)
+		errs = append(errs, load.CheckRange("share", s.Share, 0, 1))
+		fallthrough
+	case Rollback, Wipe, PowerOff, StartClients:
 		errs = append(errs, load.CheckRange("duration", s.Duration.Duration, time.Millisecond, 24*time.Hour))
 	}
 	isCommand := s.Kind == AdminCommand || s.Kind == ServerCommand || s.Kind == AgentCommand

@@ -55,16 +55,20 @@ func (r *Report) addRecoveries(input *Input, marks []Mark) {
 
 // GetSecondsUntilNormal returns the time from the end of the last fault until the read p99 of all records is normal
 // for settledWindowCount seconds in a row, with no later failure. It is +Inf if that did not happen, and NaN if
-// the run has no such fault.
+// the run has no such fault. A total outage counts as the last fault, and the next fault then ends the time that counts.
 func (r *Report) GetSecondsUntilNormal() float64 {
 	for _, fault := range slices.Backward(r.Faults) {
-		if len(fault.Recoveries) == 0 {
+		if len(fault.Recoveries) == 0 || (r.totalOutage != nil && fault.StartSeconds != r.totalOutage.Start.Seconds()) {
 			continue
 		}
 		recovery, normalCount := fault.Recoveries[0], 0
+		lastFailureSeconds := r.Outage.LastFailureSeconds
+		if r.totalOutage != nil {
+			lastFailureSeconds = min(lastFailureSeconds, r.findEndOfFailures(int(fault.EndSeconds)+len(recovery.WindowP99s)))
+		}
 		for second, p99 := range recovery.WindowP99s {
 			normalCount++
-			precedesFailure := fault.EndSeconds+float64(second) < r.Outage.LastFailureSeconds
+			precedesFailure := fault.EndSeconds+float64(second) < lastFailureSeconds
 			if precedesFailure || p99 > recoveryFactor*recovery.EarlierP99 {
 				normalCount = 0
 			}
@@ -75,6 +79,16 @@ func (r *Report) GetSecondsUntilNormal() float64 {
 		return math.Inf(1)
 	}
 	return math.NaN()
+}
+
+// findEndOfFailures returns the end of the last of the first secondCount seconds in which a failed operation arrived, or 0.
+func (r *Report) findEndOfFailures(secondCount int) float64 {
+	for index, second := range slices.Backward(r.Series[:min(secondCount, len(r.Series))]) {
+		if second.FailureCount > 0 {
+			return float64(index + 1)
+		}
+	}
+	return 0
 }
 
 // findNextFault returns the earliest time, from at onward, at which one of marks is in progress.

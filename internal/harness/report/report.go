@@ -32,6 +32,11 @@ type Input struct {
 	Marks     []Mark
 	// HasFaultyMember reports whether a server of the operation's group was faulty during it.
 	HasFaultyMember func(*history.Operation) bool
+	// HasQuorum reports whether the operation's group had enough correct members for it.
+	HasQuorum func(*history.Operation) bool
+	// TotalOutage is the element of Marks that stops every server, or nil. RecoveryAllowance is the time for the return from it.
+	TotalOutage       *Mark
+	RecoveryAllowance time.Duration
 	// GetRoundTripLimit returns the lowest latency that the network allows for a read.
 	GetRoundTripLimit func(*history.Operation) time.Duration
 	// IsRevoked reports whether the operation's client was revoked. Such an operation is checked, but not measured.
@@ -59,6 +64,14 @@ type Report struct {
 	Subsets      []Subset    `json:"subsets"` // hot and other records, groups with a faulty member, each workload
 	DispatchLag  Percentiles `json:"dispatch_lag"`
 	NetworkLimit Percentiles `json:"network_limit,omitzero"` // of GetRoundTripLimit over the reads
+	// Steady, SteadySubsets and SteadyEdits omit a total outage and its recovery allowance.
+	Steady        Subset      `json:"steady,omitzero"`
+	SteadySubsets []Subset    `json:"steady_subsets,omitempty"`
+	SteadyEdits   Percentiles `json:"steady_edits,omitzero"` // conditional writes, without the read before each
+	Probe         Probe       `json:"probe,omitzero"`
+
+	WithQuorum             []Availability `json:"with_quorum,omitempty"`
+	InterruptedRecordCount int            `json:"interrupted_record_count,omitempty"`
 
 	ReadRounds        Rounds             `json:"read_rounds"`
 	HandshakeShare    float64            `json:"handshake_share"`
@@ -85,6 +98,7 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"` // why the run failed; empty if it passed
 
 	workloadCount int
+	totalOutage   *Mark
 }
 
 // Build checks the history and computes the report.
@@ -95,6 +109,7 @@ func Build(ctx context.Context, input Input) *Report {
 		WarmupSeconds: plan.Warmup.Seconds(), Seconds: plan.Duration.Seconds(), PeakOperationsPerSecond: plan.GetPeakRate(),
 		Usage: usage.Merge(input.Recording.Usage), ErrorSamples: input.Recording.ErrorSamples, Requests: input.Recording.Requests,
 	}
+	report.totalOutage = input.TotalOutage
 	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)
 	defer cancel()
 	input.hotKeys = findHotKeys(input.Recording.Operations)
@@ -102,6 +117,8 @@ func Build(ctx context.Context, input Input) *Report {
 	tasks.Go(func() { report.Check = history.Check(ctx, input.Recording.Operations, plan.MayBeInitial) })
 	tasks.Go(func() { report.addCounts(&input) })
 	tasks.Go(func() { report.addLatencies(&input) })
+	tasks.Go(func() { report.addSteadyLatencies(&input) })
+	tasks.Go(func() { report.addAvailability(&input) })
 	tasks.Go(func() { report.addSeries(&input) })
 	tasks.Go(func() { report.Outage = findOutage(&input) })
 	tasks.Wait()

@@ -68,11 +68,17 @@ func (i *Input) splitByRecord() (hottest, others filter) {
 	return hottest, hottest.negate("other records")
 }
 
-func listFilters(input *Input) []filter {
+// listWorstCases returns the filters for the operations that the overall p99 hides.
+func listWorstCases(input *Input) []filter {
 	filters := []filter{{"hot records", func(operation *history.Operation) bool { return slices.Contains(input.hotKeys, operation.Key) }}}
 	if input.HasFaultyMember != nil {
 		filters = append(filters, filter{"faulty groups", input.HasFaultyMember})
 	}
+	return filters
+}
+
+func listFilters(input *Input) []filter {
+	filters := listWorstCases(input)
 	hottest, others := input.splitByRecord()
 	filters = append(filters, hottest, others)
 	isInBurst := func(at time.Duration) bool {

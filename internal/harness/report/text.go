@@ -21,6 +21,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	r.writeLatencyTable(&text)
 	r.writeLimitTable(&text)
 	r.writeRecoveryTable(&text)
+	r.writeAvailabilityTable(&text)
 	text.WriteString("\n")
 	r.writeCounts(&text)
 	fmt.Fprintf(&text, "history: %d operations on %d keys checked in %.1fs, %d violations\n",
@@ -72,6 +73,15 @@ func (r *Report) writeLatencyTable(text *strings.Builder) {
 	for _, latencies := range append([]Subset{r.Overall}, r.Subsets...) {
 		writeRow("reads, "+latencies.Name, latencies.Reads)
 		writeRow("writes, "+latencies.Name, latencies.Writes)
+	}
+	if r.totalOutage != nil {
+		for _, latencies := range append([]Subset{r.Steady}, r.SteadySubsets...) {
+			writeRow("reads, "+latencies.Name, latencies.Reads)
+			writeRow("writes, "+latencies.Name, latencies.Writes)
+		}
+		writeRow("edits, "+r.Steady.Name, r.SteadyEdits)
+	} else {
+		writeRow("edits", r.SteadyEdits)
 	}
 	for _, fault := range r.Faults[:min(len(r.Faults), maxFaultsShown)] {
 		writeRow(fmt.Sprintf("reads, 1s from %.1fs: %s", fault.StartSeconds, fault.Name), fault.Reads)
@@ -132,6 +142,10 @@ func (r *Report) writeCounts(text *strings.Builder) {
 	fmt.Fprintf(text, "writes per writer (%d writers): min %d, median %d, max %d\n", r.Writers.ClientCount, r.Writers.Min, r.Writers.Median, r.Writers.Max)
 	if r.ConditionalCount > 0 {
 		fmt.Fprintf(text, "conditional writes: %d, of which %d conflicts\n", r.ConditionalCount, r.ConflictCount)
+	}
+	if probe := r.Probe; probe.MachineCount > 0 {
+		fmt.Fprintf(text, "bare probe, median p99 of %d machines: %.1f ms for a read quorum, %.1f ms for a write quorum; read p99 is %.2f times the first\n",
+			probe.MachineCount, probe.ReadQuorumP99, probe.WriteQuorumP99, r.Steady.Reads.P99/probe.ReadQuorumP99)
 	}
 	fmt.Fprintf(text, "highest read p99 of one second: %.1f ms, at %ds\n", r.WorstSecondReadP99, r.WorstSecond)
 	fmt.Fprintf(text, "waited for a handshake: %.3f%% of operations\n", 100*r.HandshakeShare)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,14 +86,14 @@ func (unavailableError) Is(target error) bool { return target == load.ErrUnavail
 // clientSet holds clients that share no state and no connection.
 type clientSet []load.Client
 
-// openClients opens the clients of shard, unless the scenario starts them later.
+// openClients opens the Go clients of shard, unless the scenario starts them later.
 func (e *experiment) openClients(ctx context.Context, shard load.Shard) (clientSet, error) {
 	if e.clientDirectory == "" && e.needsClientDirectory() {
 		return nil, fmt.Errorf("scenario %s starts or revokes clients, which needs --client-dir", e.Name)
 	}
 	var clients clientSet
 	start := e.FindClientStart()
-	for _, index := range shard.ListClients(&e.Plan) {
+	for _, index := range slices.DeleteFunc(shard.ListClients(&e.Plan), e.IsGatewayClient) {
 		next, err := e.newClient(index)
 		if err == nil && start == nil {
 			err = next.open(ctx)

@@ -33,6 +33,8 @@ type Rendezvous struct {
 	Start            time.Time // on the collector's clock; it also identifies the run
 	// RecordingDirectory, if set, receives a copy of what the process sends to the collector.
 	RecordingDirectory string
+	// IsResumed marks an injector that replaces one which a power loss has ended. It joins after the start.
+	IsResumed bool
 }
 
 func (r Rendezvous) getRunID() uint64 { return uint64(r.Start.Unix()) }
@@ -40,7 +42,7 @@ func (r Rendezvous) getRunID() uint64 { return uint64(r.Start.Unix()) }
 // waitForStart returns shortly before the start, with the start on the local clock.
 func (r Rendezvous) waitForStart(ctx context.Context, clock *distributed.Clock) (time.Time, error) {
 	start := clock.ToLocalTime(r.Start)
-	if late := time.Since(start); late > 0 {
+	if late := time.Since(start); late > 0 && !r.IsResumed {
 		return start, fmt.Errorf("the process was ready %v after the start time %d", late.Round(time.Millisecond), r.Start.Unix())
 	}
 	err := timer.SleepUntil(ctx, start.Add(-finalClockReadingLead))
@@ -115,8 +117,18 @@ func (e *experiment) recordShard(
 }
 
 // RunInjector applies the scenario's lies, pauses and server commands to the servers in options.DaemonDirectory,
-// and sends their CPU and memory use to the collector.
+// answers the probes, and sends the servers' CPU and memory use to the collector.
 func RunInjector(ctx context.Context, s *scenario.Scenario, options Options, rendezvous Rendezvous) error {
+	return runObserver(ctx, s, options, rendezvous, func(ctx context.Context, e *experiment, clock *distributed.Clock, part *distributed.Part) error {
+		return e.injectFaults(ctx, rendezvous, clock, options.DaemonDirectory, part)
+	})
+}
+
+// runObserver runs a process that has no clients, and sends the collector the part that record has filled.
+func runObserver(
+	ctx context.Context, s *scenario.Scenario, options Options, rendezvous Rendezvous,
+	record func(context.Context, *experiment, *distributed.Clock, *distributed.Part) error,
+) error {
 	e, err := joinCluster(s, options)
 	if err != nil {
 		return err
@@ -128,12 +140,15 @@ func RunInjector(ctx context.Context, s *scenario.Scenario, options Options, ren
 		return err
 	}
 	part := &distributed.Part{Shard: load.Shard{Index: rand.Int(), RunID: rendezvous.getRunID()}}
-	return rendezvous.sendPart(ctx, part, e.injectFaults(ctx, rendezvous, clock, options.DaemonDirectory, part))
+	return rendezvous.sendPart(ctx, part, record(ctx, e, clock, part))
 }
 
 func (e *experiment) injectFaults(ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, directory string, part *distributed.Part) error {
 	processes, listProcesses, err := e.attachDaemons(directory)
 	if err != nil {
+		return err
+	}
+	if err := e.startResponders(ctx, processes); err != nil {
 		return err
 	}
 	start, err := rendezvous.waitForStart(ctx, clock)
@@ -142,8 +157,15 @@ func (e *experiment) injectFaults(ctx context.Context, rendezvous Rendezvous, cl
 	}
 	injector := e.newInjector(start, target{processes: processes, listProcesses: listProcesses}, false)
 	var faults errgroup.Group
-	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
+	joinedAt := time.Since(start) // positive only if the injector is resumed
+	events := slices.DeleteFunc(slices.Clone(e.schedule), func(event fault.Event) bool { return event.End <= joinedAt })
+	faults.Go(func() error { return injector.RunSchedule(ctx, events) })
 	part.Usage = e.measureDaemons(ctx, start, listProcesses)
+	if joinedAt > e.Warmup.Duration {
+		for index := range part.Usage { // The report divides by the whole duration.
+			part.Usage[index].CPUSeconds *= e.Duration.Seconds() / max(e.GetEnd()-joinedAt, time.Second).Seconds()
+		}
+	}
 	// Faults without a duration last for one more timeout, until the load's last operation has ended.
 	return errors.Join(faults.Wait(), timer.SleepUntil(ctx, start.Add(e.GetEnd()+e.Timeout.Duration)), injector.EndPermanentFaults())
 }
@@ -231,6 +253,7 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 		totalError, maxError, operationCount = totalError+milliseconds, max(maxError, milliseconds), operationCount+1
 	}
 	r := e.buildReport(ctx, merged, e.schedule, mergeRoundTrips(parts))
+	e.addProbes(r, parts)
 	r.AddNote("merged %d recordings; the check allows for a clock error of %.3f ms on average, %.3f ms at most", len(parts), totalError/max(operationCount, 1), maxError)
 	addIdentityNote(r, slices.ContainsFunc(parts, func(part *distributed.Part) bool { return part.SharesCertificate }))
 	if len(problems) > 0 {

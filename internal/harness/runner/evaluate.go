@@ -27,7 +27,11 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 		input.HasFaultyMember = func(operation *history.Operation) bool {
 			return slices.ContainsFunc(getGroup(operation.Key), func(server uint16) bool { return isFaultyDuring(timeline, server, operation) })
 		}
+		input.HasQuorum = func(operation *history.Operation) bool {
+			return e.hasQuorum(timeline, getGroup(operation.Key), operation)
+		}
 	}
+	input.TotalOutage, input.RecoveryAllowance = e.findTotalOutage(events), e.Expect.NormalWithin.Duration
 	if e.Network.MaxRoundTrip.Duration > 0 || len(measured) > 0 {
 		input.GetRoundTripLimit = func(operation *history.Operation) time.Duration {
 			return e.getRoundTripLimit(timeline, measured, getGroup(operation.Key), operation)
@@ -40,6 +44,7 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 	addPartialWriteCount(r, recording.Operations)
 	addRevokedCounts(r, &input)
 	e.checkExpectations(r)
+	e.checkAvailability(r)
 	e.addRecoveries(r, events)
 	return r
 }
@@ -102,7 +107,7 @@ func (e *experiment) checkExpectations(r *report.Report) {
 		if seconds := r.Outage.LastFailureSeconds - lastFaultEnd; seconds > limit.Seconds() {
 			r.AddProblem("an operation failed that arrived %.1fs after the last fault, expected none after %v", seconds, limit)
 		}
-	} else if r.TotalFailureCount > 0 && !e.Expect.AllowFailures {
+	} else if r.TotalFailureCount > 0 && !e.Expect.AllowFailures && e.Expect.MinSuccessWithQuorum == 0 {
 		r.AddProblem("%d operations failed, expected none", r.TotalFailureCount)
 	}
 	if limit := e.Expect.MaxSecondReadP99.Duration; limit > 0 && r.WorstSecondReadP99 > 1000*limit.Seconds() {
@@ -111,6 +116,9 @@ func (e *experiment) checkExpectations(r *report.Report) {
 	if limit, seconds := e.Expect.NormalWithin, r.GetSecondsUntilNormal(); limit.Duration > 0 &&
 		(math.IsNaN(seconds) || seconds > limit.Seconds()) {
 		r.AddProblem("latency was normal %g s after the last fault, expected at most %v", seconds, limit)
+	}
+	if limit := e.Expect.MaxEditP99.Duration; limit > 0 && (r.SteadyEdits.Count == 0 || r.SteadyEdits.P99 > 1000*limit.Seconds()) {
+		r.AddProblem("the p99 of %d edits is %.1f ms, expected at most %v", r.SteadyEdits.Count, r.SteadyEdits.P99, limit)
 	}
 	if r.Check.OperationCount < e.Expect.MinOperationCount {
 		r.AddProblem("%d operations were checked, expected at least %d", r.Check.OperationCount, e.Expect.MinOperationCount)

@@ -18,9 +18,10 @@ import (
 
 // The names of the process groups in the usage report.
 const (
-	serverGroup = usage.ServerGroup
-	liarGroup   = "liars" // of a joined cluster, whose memory says nothing about the product
-	agentGroup  = "agents"
+	serverGroup  = usage.ServerGroup
+	liarGroup    = "liars" // of a joined cluster, whose memory says nothing about the product
+	agentGroup   = "agents"
+	gatewayGroup = "gateway"
 )
 
 // behaviorFileName is the file, beside a server's pid file, that switches its behavior.
@@ -68,7 +69,7 @@ func checkIsRunning(process *devcluster.Process) error {
 	return fmt.Errorf("%s exited by itself; its log ends with:\n%s", process.ID, process.ReadLogTail())
 }
 
-// localCluster is a cluster of child processes, without a gateway.
+// localCluster is a cluster of child processes. Its gateway runs only for a workload that uses it.
 type localCluster struct {
 	*devcluster.Cluster
 	servers            []*childDaemon
@@ -86,8 +87,8 @@ func createLocalCluster(spec scenario.Cluster, options Options) (_ *localCluster
 	}
 	c.Cluster, err = devcluster.Open(devcluster.Options{
 		Directory: directory, BinaryPath: options.BinaryPath, ServerCount: spec.ServerCount, SiteCount: spec.SiteCount,
-		RepairAgentCount: spec.AgentCount,
-		Faults:           spec.Faults, GroupSize: spec.GroupSize, PartitionCount: spec.PartitionCount, OmitsBallots: !spec.UsesBallots(),
+		RepairAgentCount: spec.AgentCount, RegionCount: spec.RegionCount,
+		Faults: spec.Faults, GroupSize: spec.GroupSize, PartitionCount: spec.PartitionCount, OmitsBallots: !spec.UsesBallots(),
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.temporaryDirectory))
@@ -121,6 +122,11 @@ func (c *localCluster) start(ctx context.Context, e *experiment, harnessPath str
 	if err := c.waitUntilAllActive(ctx); err != nil {
 		return nil, err
 	}
+	if e.UsesGateway() {
+		if err := c.startGateway(ctx); err != nil {
+			return nil, err
+		}
+	}
 	e.clusterMap = c.Map() // The activation of a new cluster has signed another epoch, with the same servers.
 	_, err := e.store.InstallMap(e.clusterMap.Signed())
 	return processes, err
@@ -132,6 +138,15 @@ func (c *localCluster) waitUntilAllActive(ctx context.Context) error {
 	return c.WaitUntilActive(ctx, c.Servers...)
 }
 
+func (c *localCluster) startGateway(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, fault.RecoveryTimeout)
+	defer cancel()
+	if err := c.Gateway.Start(); err != nil {
+		return err
+	}
+	return c.Gateway.WaitUntilReady(ctx)
+}
+
 func (e *experiment) mayLie(server int) bool {
 	return (e.RandomFaults.Concurrency > 0 && slices.Contains(e.RandomFaults.Kinds, fault.Lie)) ||
 		slices.ContainsFunc(e.schedule, func(event fault.Event) bool {
@@ -141,7 +156,8 @@ func (e *experiment) mayLie(server int) bool {
 
 func (c *localCluster) listProcesses() map[string][]int {
 	processIDs := map[string][]int{}
-	for name, group := range map[string][]*devcluster.Process{serverGroup: c.Servers, agentGroup: c.RepairAgents} {
+	groups := map[string][]*devcluster.Process{serverGroup: c.Servers, agentGroup: c.RepairAgents, gatewayGroup: {c.Gateway}}
+	for name, group := range groups {
 		for _, process := range group {
 			if id := process.PID(); id != 0 {
 				processIDs[name] = append(processIDs[name], id)

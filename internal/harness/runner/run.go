@@ -69,7 +69,8 @@ func useLocalCluster(ctx context.Context, s *scenario.Scenario, options Options,
 	if e.binaryDirectory, err = filepath.Abs(filepath.Dir(options.BinaryPath)); err != nil {
 		return err
 	}
-	if e.clientDirectory == "" && e.needsClientDirectory() {
+	restartsClients := e.hasFault(func(kind string) bool { return kind == fault.RestartClients })
+	if e.clientDirectory == "" && (restartsClients || e.needsClientDirectory()) {
 		e.clientDirectory = filepath.Join(local.Directory, "workstations")
 	}
 	e.logger.Info("starting the cluster", "servers", len(local.Servers))

@@ -39,7 +39,12 @@ func (e *experiment) prepareShard(ctx, setupContext context.Context, shard load.
 	}
 	e.logger.Info("connecting", "clients", len(clients))
 	e.connectClients(setupContext, clients)
-	generator, startedAt := load.NewGenerator(&e.Plan, shard, clients), time.Now()
+	allClients, err := e.insertGatewayClients(shard, clients)
+	if err != nil {
+		clients.close()
+		return nil, err
+	}
+	generator, startedAt := load.NewGenerator(&e.Plan, shard, allClients), time.Now()
 	if err := generator.Preload(setupContext); err != nil {
 		clients.close()
 		return nil, err

@@ -148,11 +148,17 @@ func (c *client) restart(ctx context.Context) error {
 	return errors.Join(closeErr, err)
 }
 
-// restart restarts each client once, at even intervals over duration.
-func (s clientSet) restart(ctx context.Context, duration time.Duration) error {
+// restart restarts share of the clients once, at even intervals over duration.
+func (s clientSet) restart(ctx context.Context, share float64, duration time.Duration) error {
+	var selected clientSet
+	for index, next := range s {
+		if float64(len(selected)) < share*float64(index+1) {
+			selected = append(selected, next)
+		}
+	}
 	start, interval := time.Now(), load.Interval{Duration: duration}
-	return s.applyInTurn(ctx, (*client).restart, func(index int) time.Time {
-		return start.Add(interval.GetPart(index, len(s)).Start)
+	return selected.applyInTurn(ctx, (*client).restart, func(index int) time.Time {
+		return start.Add(interval.GetPart(index, len(selected)).Start)
 	})
 }
 

@@ -26,6 +26,7 @@ type Scenario struct {
 	Cluster      Cluster          `toml:"cluster"`
 	Clients      Clients          `toml:"clients"`
 	Network      Network          `toml:"network"`
+	Probe        Probe            `toml:"probe"`
 	Faults       []fault.Spec     `toml:"faults"`
 	RandomFaults fault.RandomSpec `toml:"random_faults"`
 	Expect       Expectations     `toml:"expect"`
@@ -35,6 +36,7 @@ type Scenario struct {
 type Cluster struct {
 	ServerCount    int   `toml:"servers"`
 	SiteCount      int   `toml:"sites"`
+	RegionCount    int   `toml:"regions"`
 	AgentCount     int   `toml:"agents"`
 	Faults         *int  `toml:"faults"`
 	GroupSize      int   `toml:"group_size"`
@@ -62,6 +64,12 @@ type Network struct {
 	IsLocalOnly bool `toml:"local_only"`
 }
 
+// Probe configures the bare UDP probe of a distributed run.
+type Probe struct {
+	// PortOffset is added to a server's port to get that of its responder. 0 starts no responder.
+	PortOffset int `toml:"port_offset"`
+}
+
 // Expectations are conditions for a run to pass, besides a linearizable history. A zero limit is not checked.
 type Expectations struct {
 	AllowFailures     bool          `toml:"allow_failures"`
@@ -72,6 +80,12 @@ type Expectations struct {
 	LiarsNamedWithin  load.Duration `toml:"liars_named_within"`
 	MaxSecondReadP99  load.Duration `toml:"max_second_read_p99"`
 	NormalWithin      load.Duration `toml:"normal_within"`
+	// MinSuccessWithQuorum applies to each workload's reads, and to its writes, whose group keeps enough correct members.
+	MinSuccessWithQuorum float64 `toml:"min_success_with_quorum"`
+	AllowsBlockedReads   bool    `toml:"allow_blocked_reads"` // those that an interrupted write blocks
+	// MaxProbeRatio and MaxEditP99 omit an outage of all servers, and the NormalWithin after it.
+	MaxProbeRatio float64       `toml:"max_probe_ratio"`
+	MaxEditP99    load.Duration `toml:"max_edit_p99"`
 	// ReferenceReadP99 replaces the read p99 before the first fault, in a run that has no reads then.
 	ReferenceReadP99 load.Duration `toml:"reference_read_p99"`
 }
@@ -103,6 +117,9 @@ func (s *Scenario) Normalize() error {
 		load.CheckRange("clients.tls_only + clients.udp_blocked", s.Clients.TLSOnlyShare+s.Clients.UDPBlockedShare, s.Clients.TLSOnlyShare, 1),
 		load.CheckRange("network.min_round_trip", s.Network.MinRoundTrip.Duration, 0, s.Network.MaxRoundTrip.Duration),
 		load.CheckRange("network.megabits_per_second", s.Network.MegabitsPerSecond, 0, 1e6),
+		load.CheckRange("cluster.regions", s.Cluster.RegionCount, 0, 1000),
+		load.CheckRange("probe.port_offset", s.Probe.PortOffset, 0, 1<<16-1),
+		load.CheckRange("expect.min_success_with_quorum", s.Expect.MinSuccessWithQuorum, 0, 1),
 		load.CheckRange("network.queue_bytes", s.Network.QueueBytes, 0, 1<<30),
 	}
 	if s.LoadProcessCount > 1 {
