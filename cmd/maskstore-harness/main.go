@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 		newRunCommand,
 		newShardCommand,
 		newCompareLiesCommand,
+		newSaturateCommand,
 		newPreloadCommand,
 		newEnrollCommand,
 		newLoadCommand,

@@ -37,7 +37,7 @@ func TestNewCertificateNeverUsesThePreviousCookieKey(t *testing.T) {
 		serial = server.Serial
 		return serial != previous.Serial
 	})
-	key := datagram.LoadKeyring(filepath.Join(f.configuration.DataDirectory, cookieKeyFileName)).GetCurrentKey()
+	key := datagram.LoadKeyring(filepath.Join(f.configuration.DataDirectory, datagram.KeyFileName)).GetCurrentKey()
 	if key.Server.Serial != serial {
 		t.Errorf("the cookie key belongs to certificate %s, expected %s", key.Server.Serial, serial)
 	}

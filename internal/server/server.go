@@ -31,9 +31,6 @@ import (
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.
 const connectionCheckInterval = 5 * time.Second
 
-// cookieKeyFileName is the file in the data directory that lets cookies outlive a restart.
-const cookieKeyFileName = "cookie-keys"
-
 // Options holds the optional arguments of Run.
 type Options struct {
 	// ManifestReadTimeout is how long an opening retries an unreadable manifest before it replaces it. The default is 5 minutes.
@@ -94,7 +91,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 }
 
 func (s *server) serve(ctx context.Context, configuration config.Server, credentials *pki.Credentials) error {
-	keyring := datagram.LoadKeyring(filepath.Join(configuration.DataDirectory, cookieKeyFileName))
+	keyring := datagram.LoadKeyring(filepath.Join(configuration.DataDirectory, datagram.KeyFileName))
 	saveWarnings := rate.Sometimes{Interval: time.Hour}
 	var rotationMutex sync.Mutex
 	rotateCookieKeys := func() {

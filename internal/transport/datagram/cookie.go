@@ -25,6 +25,8 @@ const (
 	rotationInterval  = 23 * time.Hour
 	// MaxClockStep is how far the wall clock may step back before a key's age counts as unknown.
 	MaxClockStep = time.Hour
+	// KeyFileName is the file in a server's data directory that lets cookies outlive a restart.
+	KeyFileName = "cookie-keys"
 
 	keyFileVersion   = 3
 	cookieFixedBytes = len(Keys{}) + 4 + 4 + 1 + 1
