@@ -25,5 +25,8 @@ func (o *Output) AddMessage(path udp.Path, ciphers Ciphers, envelope Envelope, h
 // SendAndRelease transmits the datagrams. The caller must not use o afterwards.
 func (o *Output) SendAndRelease(sender udp.Sender) {
 	sender.Send(&o.Batch)
-	outputPool.Put(o)
+	o.Release()
 }
+
+// Release returns an empty Output to its pool.
+func (o *Output) Release() { outputPool.Put(o) }

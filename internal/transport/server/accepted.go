@@ -68,7 +68,7 @@ func (a *acceptedConnection) enqueue(id uint64, appendFrame func([]byte) []byte)
 		a.hasLongQueue.Store(true)
 	}
 	if !a.isInBatch.Load() && !a.isUnflushed.Swap(true) {
-		a.listener.addUnflushed(a)
+		a.listener.unflushed.add(a)
 	}
 }
 

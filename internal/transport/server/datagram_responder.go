@@ -26,9 +26,10 @@ type datagramResponder struct {
 	// chargedBytes is the part of replyBytes that finishRequest has reported.
 	chargedBytes atomic.Int32
 
-	// Written under server.mutex.
-	replyBytes atomic.Int32 // queued or sent
-	queued     *[]byte      // nil unless listed in server.unflushed
+	mutex      sync.Mutex
+	replyBytes atomic.Int32 // queued or sent; written under mutex
+	queued     *[]byte      // may be nil
+	isListed   bool         // in a batch or in server.unflushed, which will send what is queued
 }
 
 func (r *datagramResponder) Respond(reply *wire.Reply) {
@@ -76,12 +77,14 @@ func (r *datagramResponder) IsClosed() bool {
 
 // enqueue truncates the output at datagram.MaxMessageBytes, which only WriteRaw can reach.
 func (r *datagramResponder) enqueue(appendFrame func([]byte) []byte) {
-	s := r.server
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.queued == nil {
-		r.queued, s.unflushed = replyBufferPool.Get().(*[]byte), append(s.unflushed, r)
-		s.hasUnflushed.Store(true)
+		r.queued = replyBufferPool.Get().(*[]byte)
+	}
+	if !r.isListed {
+		r.isListed = true
+		r.server.unflushed.add(r)
 	}
 	previousBytes := len(*r.queued)
 	extended := appendFrame(*r.queued)
@@ -90,34 +93,44 @@ func (r *datagramResponder) enqueue(appendFrame func([]byte) []byte) {
 	r.replyBytes.Add(int32(addedBytes))
 }
 
-// FlushReplies sends the queued replies of each responder as one message.
-func (s *DatagramServer) FlushReplies() {
-	if s == nil || !s.hasUnflushed.Load() {
+// sealReplies adds the queued replies to output as one message.
+func (r *datagramResponder) sealReplies(header datagram.Header, output *datagram.Output) {
+	r.mutex.Lock()
+	queued := r.queued
+	r.queued = nil
+	r.isListed = false
+	r.mutex.Unlock()
+	if queued == nil {
 		return
 	}
-	output := datagram.GetOutput()
-	s.mutex.Lock()
-	now := s.options.Keyring.GetMessageTime(s.environment.GetWallTime(), s.clock.Now())
-	header := datagram.Header{Time: now, StoreTime: time.Duration(s.storeTime.Load())}
-	for _, r := range s.unflushed {
+	if len(*queued) > 0 {
 		header.Transmission = r.transmission
-		if len(*r.queued) > 0 {
-			output.AddMessage(r.path, r.session.ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: r.id}, header, *r.queued)
-		}
-		*r.queued = (*r.queued)[:0]
-		replyBufferPool.Put(r.queued)
-		r.queued = nil
+		output.AddMessage(r.path, r.session.ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: r.id}, header, *queued)
 	}
-	clear(s.unflushed)
-	s.unflushed = s.unflushed[:0]
-	s.hasUnflushed.Store(false)
-	s.mutex.Unlock()
-	s.send(output)
+	*queued = (*queued)[:0]
+	replyBufferPool.Put(queued)
 }
 
-func (s *DatagramServer) send(output *datagram.Output) {
-	s.Counters.SentCount.Add(uint64(output.Len()))
-	output.SendAndRelease(s.environment.Sender)
+// FlushReplies sends the replies that were queued outside the batch of their request.
+func (s *DatagramServer) FlushReplies() {
+	if responders := s.unflushed.take(); len(responders) > 0 {
+		output := datagram.GetOutput()
+		s.sendReplies(responders, output)
+		output.Release()
+	}
+}
+
+// sendReplies adds the replies of responders to output, and sends that.
+func (s *DatagramServer) sendReplies(responders []*datagramResponder, output *datagram.Output) {
+	now := s.options.Keyring.GetMessageTime(s.environment.GetWallTime(), s.clock.Now())
+	header := datagram.Header{Time: now, StoreTime: time.Duration(s.storeTime.Load())}
+	for _, r := range responders {
+		r.sealReplies(header, output)
+	}
+	if output.Len() > 0 {
+		s.Counters.SentCount.Add(uint64(output.Len()))
+		s.environment.Sender.Send(&output.Batch)
+	}
 }
 
 // recordStoreTime follows a high quantile of the time until a Store's reply: the estimate rises quickly and

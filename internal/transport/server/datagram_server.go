@@ -2,8 +2,6 @@ package server
 
 import (
 	"bytes"
-	"cmp"
-	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -29,15 +27,22 @@ type cachedSession struct {
 	cookie             []byte
 	cookieKey          *datagram.CookieKey
 	ciphers            datagram.Ciphers
-	number             uint64        // a hash of the keys, which identifies the client
-	nextExpiryNoticeAt time.Duration // owned by the receiving goroutine; the other fields are immutable
+	number             uint64       // a hash of the keys, which identifies the client
+	nextExpiryNoticeAt atomic.Int64 // the other fields are immutable
 }
 
-// executedMessage is an entry of the replay cache. Executing a message again is safe,
-// so the cache only saves work and bandwidth, and may forget an entry at any time.
-type executedMessage struct {
-	fingerprint       uint32
-	transmissionCount uint16
+// executedMessage is an entry of the replay cache: a fingerprint in the upper half, and the count of transmissions in the
+// lower. Executing a message again is safe, so the cache only saves work and bandwidth, and may forget an entry at any time.
+type executedMessage uint64
+
+func (m executedMessage) hasFingerprint(hash uint64) bool { return uint64(m)>>32 == hash>>32 }
+
+func (m executedMessage) coversTransmission(transmission uint8) bool {
+	return uint32(transmission) < uint32(m)
+}
+
+func newExecutedMessage(hash uint64, transmission uint8) executedMessage {
+	return executedMessage(hash>>32<<32 | (uint64(transmission) + 1))
 }
 
 // Environment holds what a DatagramServer takes from its machine, or from a simulator.
@@ -56,22 +61,18 @@ type Environment struct {
 type DatagramServer struct {
 	*pipeline
 	environment Environment
+	batch       *datagramBatch // that of HandleDatagram
 
-	// Owned by the receiving goroutine.
-	seed         uint64
-	sessions     []*cachedSession
-	executed     []executedMessage
-	reassembler  datagram.Reassembler
-	rotateAt     time.Duration
-	plaintext    [datagram.MaxBytes]byte
-	requests     []parsedRequest // of the current message
-	requestCount uint64          // in the current batch
+	seed      uint64
+	sessions  []atomic.Pointer[cachedSession]
+	executed  []atomic.Uint64 // see executedMessage
+	storeTime atomic.Int64    // see recordStoreTime
 
-	storeTime atomic.Int64 // see recordStoreTime
+	reassemblyMutex sync.Mutex
+	reassembler     datagram.Reassembler
+	rotateAt        time.Duration
 
-	hasUnflushed atomic.Bool
-	mutex        sync.Mutex // guards unflushed and the replies of every datagramResponder
-	unflushed    []*datagramResponder
+	unflushed unflushedList[*datagramResponder]
 }
 
 // NewDatagramServer returns a server without a socket or a goroutine. options needs only Handler and Keyring.
@@ -83,12 +84,14 @@ func NewDatagramServer(options ListenerOptions, clock clock.Clock, environment E
 }
 
 func newDatagramServer(p *pipeline, environment Environment) *DatagramServer {
-	return &DatagramServer{
+	s := &DatagramServer{
 		pipeline: p, environment: environment, seed: environment.Random(),
-		sessions:    make([]*cachedSession, environment.SessionCacheSize),
-		executed:    make([]executedMessage, environment.ReplayCacheSize),
+		sessions:    make([]atomic.Pointer[cachedSession], environment.SessionCacheSize),
+		executed:    make([]atomic.Uint64, environment.ReplayCacheSize),
 		reassembler: datagram.Reassembler{GenerationBytes: reassemblyGenerationBytes},
 	}
+	s.batch = &datagramBatch{server: s}
+	return s
 }
 
 // FillGrant sets the times of grant, and a cookie that holds session.
@@ -101,92 +104,44 @@ func (s *DatagramServer) FillGrant(grant *control.Grant, session datagram.Sessio
 	grant.Cookie = key.SealCookie(session)
 }
 
-// EndBatch follows the HandleDatagram calls of one read, and sends their replies.
-func (s *DatagramServer) EndBatch() {
-	s.finishBatch(&s.requestCount)
-	s.flushReplies()
+// HandleDatagram authenticates data, and executes the message that it completes. It does not retain data.
+func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
+	s.batch.HandleDatagram(data, path)
 }
+
+// EndBatch follows the HandleDatagram calls of one read, and sends their replies.
+func (s *DatagramServer) EndBatch() { s.batch.EndBatch() }
 
 // findSession returns nil unless cookie is valid now, and its certificate too.
 // The cache is indexed by the sender, because the random nonce of a cookie would make a simulation irreproducible.
 func (s *DatagramServer) findSession(now time.Time, sender netip.AddrPort, cookie []byte) *cachedSession {
 	address := sender.Addr().As16()
 	slot := &s.sessions[xxh3.HashSeed(address[:], s.seed+uint64(sender.Port()))%uint64(len(s.sessions))]
-	if *slot == nil || !bytes.Equal((*slot).cookie, cookie) {
+	cached := slot.Load()
+	if cached == nil || !bytes.Equal(cached.cookie, cookie) {
 		session, key := s.options.Keyring.OpenCookie(now, cookie)
 		if key == nil {
 			return nil
 		}
-		number := xxh3.HashSeed(session.Keys[:], s.seed)
-		*slot = &cachedSession{session, bytes.Clone(cookie), key, datagram.NewCiphers(session.Keys), number, 0}
+		cached = &cachedSession{
+			Session: session, cookie: bytes.Clone(cookie), cookieKey: key, ciphers: datagram.NewCiphers(session.Keys),
+			number: xxh3.HashSeed(session.Keys[:], s.seed),
+		}
+		slot.Store(cached)
 	}
-	if !s.options.Keyring.IsAccepted(now, (*slot).cookieKey) || s.options.IsRejected((*slot).Client) {
+	if !s.options.Keyring.IsAccepted(now, cached.cookieKey) || s.options.IsRejected(cached.Client) {
 		return nil
 	}
-	return *slot
+	return cached
 }
 
-// HandleDatagram authenticates data, and executes the message that it completes. It does not retain data.
-func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
-	s.Counters.ReceivedCount.Add(1)
-	packet, isValid := datagram.ParsePacket(data)
-	if !isValid || packet.Type != datagram.TypeRequest {
-		s.Counters.InvalidCount.Add(1)
-		return
-	}
-	now := s.environment.GetWallTime()
-	if session := s.findSession(now, path.Remote, packet.Cookie); session != nil {
-		if fragment, isValid := packet.Open(session.ciphers, &s.plaintext); isValid {
-			responder := &datagramResponder{
-				server: s, session: session, path: path, id: packet.ID, transmission: fragment.Transmission,
-				receivedAt: s.clock.Now(), replyLimit: min(cmp.Or(fragment.ReplyLimit, math.MaxInt), datagram.MaxPayloadBytes),
-			}
-			s.handleFragment(responder, fragment, s.options.Keyring.GetMessageTime(now, responder.receivedAt)-fragment.Time)
-			return
-		}
-	}
-	s.Counters.RejectedCount.Add(1)
-	output := datagram.GetOutput()
-	output.Add(datagram.NewRejection(packet.ID), path)
-	s.send(output)
-}
-
-func (s *DatagramServer) handleFragment(r *datagramResponder, fragment datagram.Fragment, age time.Duration) {
-	// Only the first fragment is answered, so an address that is not validated gets hardly more bytes than it has sent.
-	requestRetry := func(counter *atomic.Uint64, cookie []byte) {
-		counter.Add(1)
-		if fragment.Index == 0 {
-			r.WriteRaw(control.AppendFrame(nil, control.KindRetry, cookie))
-		}
-	}
-	if moved := r.session.Session; moved.Address != r.path.Remote.Addr() {
-		// Only a client that has the keys and receives packets at the new address can read this cookie.
-		moved.Address = r.path.Remote.Addr()
-		requestRetry(&s.Counters.WrongAddressCount, r.session.cookieKey.SealCookie(moved))
-		return
-	}
-	if age > datagram.MaxMessageAge || age < -datagram.MaxMessageLead {
-		requestRetry(&s.Counters.WrongTimeCount, nil)
-		return
-	}
-	hash := xxh3.HashSeed(r.id[:], s.seed) ^ r.session.number
-	executed, fingerprint := &s.executed[hash%uint64(len(s.executed))], uint32(hash>>32)
-	isRepeated := executed.fingerprint == fingerprint
-	if isRepeated && uint16(fragment.Transmission) < executed.transmissionCount {
-		s.Counters.ReplayedCount.Add(1)
-		return
-	}
+// addFragment returns the payload of the message that fragment completes.
+func (s *DatagramServer) addFragment(r *datagramResponder, fragment datagram.Fragment) (payload []byte, isComplete bool) {
+	s.reassemblyMutex.Lock()
+	defer s.reassemblyMutex.Unlock()
 	if r.receivedAt >= s.rotateAt {
 		s.rotateAt = r.receivedAt + reassemblyGenerationTime
 		s.reassembler.Rotate()
 	}
-	payload, isComplete := s.reassembler.AddFragment(r.session.Keys, r.id, fragment)
-	if !isComplete {
-		return
-	}
-	*executed = executedMessage{fingerprint, uint16(fragment.Transmission) + 1}
-	if err := s.handleMessage(r, payload, age, isRepeated); err != nil {
-		s.Counters.MalformedCount.Add(1)
-		s.warn("dropped a malformed message", "client", r.session.Client.ID, "error", err)
-	}
+	return s.reassembler.AddFragment(r.session.Keys, r.id, fragment)
 }

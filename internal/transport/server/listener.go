@@ -13,7 +13,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -71,9 +70,7 @@ type Listener struct {
 	connections map[*acceptedConnection]struct{} // established ones
 	isClosed    bool
 
-	hasUnflushed   atomic.Bool
-	unflushedMutex sync.Mutex
-	unflushed      []*acceptedConnection // have replies that were queued outside a read batch
+	unflushed unflushedList[*acceptedConnection]
 }
 
 // Listen opens a TCP listener, whose connections send no keepalive probes, and a UDP socket with the same address.
@@ -239,25 +236,12 @@ func (l *Listener) listConnections() []*acceptedConnection {
 	return slices.AppendSeq(make([]*acceptedConnection, 0, len(l.connections)), maps.Keys(l.connections))
 }
 
-func (l *Listener) addUnflushed(a *acceptedConnection) {
-	l.unflushedMutex.Lock()
-	defer l.unflushedMutex.Unlock()
-	l.unflushed = append(l.unflushed, a)
-	l.hasUnflushed.Store(true)
-}
-
 // FlushReplies writes the replies that were queued outside a read batch, with one system call for each connection.
 func (l *Listener) FlushReplies() {
-	l.datagrams.FlushReplies()
-	if !l.hasUnflushed.Load() {
-		return
+	if l.datagrams != nil {
+		l.datagrams.FlushReplies()
 	}
-	l.unflushedMutex.Lock()
-	unflushed := l.unflushed
-	l.unflushed = nil
-	l.hasUnflushed.Store(false)
-	l.unflushedMutex.Unlock()
-	for _, a := range unflushed {
+	for _, a := range l.unflushed.take() {
 		a.isUnflushed.Store(false)
 		a.Flush()
 	}
