@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -43,7 +42,7 @@ func newDatagramFixture(handler Handler) *datagramFixture {
 
 func (f *datagramFixture) restartServer() {
 	f.server = NewDatagramServer(ListenerOptions{Handler: f.handler, Keyring: f.keyring}, f, Environment{
-		GetWallTime: func() time.Time { return startTime.Add(f.elapsed) }, Random: rand.NewPCG(1, 1).Uint64, Sender: f,
+		GetWallTime: func() time.Time { return startTime.Add(f.elapsed) }, Random: func() uint64 { return 1 }, Sender: f,
 		StartGoroutine:   func(run func()) { f.goroutines = append(f.goroutines, run) },
 		SessionCacheSize: 2, ReplayCacheSize: 4,
 	})
