@@ -41,8 +41,18 @@ Two changes fix it, and each has a test that failed before:
 | Import writes the `Patient` lists in a last phase. | One more update of each affected ledger shard, so at most 4,096. A first import of 8,000 patients with three other types took 7.6 to 8.2 s instead of 6.0 to 6.1 s, in three alternating runs. |
 | A search of an empty list reads it again after it has found the `Patient`. | Three reads instead of two: 2.3 times a GET. 85% of the sample's patients have no allergy list. Reading the `Patient` first would make every search take two. |
 
-Undo and unbind use the same order, so a chart that they are emptying has empty lists before its patient becomes unknown. Those entries are being removed on purpose.
-A restore of single keys or of a prefix has no such order either.
+Undo and unbind at first used the same order, and restore had none. So a known patient had an empty list while they ran, and after an interruption.
+The rule is now that a `Patient` is written after the rest of its chart, and removed before it. The histories of bindings check after every write that a known patient's list is empty only if it is so
+before or after the command. That check failed in about 40 of them, and showed these cases:
+
+| Case | Fix |
+|---|---|
+| Undo, unbind, a move, or an export that deletes a patient | An earlier pass removes the `Patient`. An import without such a removal skips that pass. |
+| The undo of a confirming run first removed all its additions, also from the lists of uninvolved patients. | That pass covers only the charts that a patient leaves. |
+| A list with a gap was marked only after the merge had added its `Patient`, or after an undo had emptied it. | Marks are set before the merge, and cleared after it. |
+| A restore into a cluster that is not suspended | Three passes over the backup: removed Patients, lists, Patients |
+| `restore --key Patient/7/Patient` | Refused while the cluster lacks that Patient and one of its lists |
+| An import and its undo both ran during one search. | The search repeats until the list has the same version before and after the read of the `Patient`. |
 
 ## Validation
 

@@ -82,6 +82,20 @@ A first import of 200,000 records of 2 KB, one for each patient, with the import
 
 An earlier pair of runs gave 3,741 for 0.4.0 and 2,658 with bindings. Bindings add a read for each new patient and two conditional writes for each shard. By themselves they lower a first import's rate by about 15%.
 
+## Clients' edits in a chart that changes its person
+
+After a confirmed move, the entries that clients had added stayed in the former chart without a conflict (import-lead-b). In a swap they became another person's.
+
+| Option | Result |
+|---|---|
+| Move them with the patient | After a wrong map, they are usually about the chart's own person. |
+| Refuse while the chart has such entries | A swap could never proceed, because the right place of each entry is the other refused chart. A client's deletion of an entry would also go unnoticed. |
+| A conflict and an incomplete mark | The source has no ledger for a list that only clients have written, and the mark says that entries are missing, not that they are somebody else's. |
+| **Refuse until the operator names the chart in `--reviewed-chart`** | Chosen. The test is whether a list's provenance shows any write of a client. It costs 68 reads for each such chart. |
+
+The same check covers the undo of a move, and a confirmation or an undo that gives a chart to another person. Unbinding needs none, because the chart keeps its person.
+An edit after the check is not noticed. No check could prevent that, because a client may also write to the former chart after the move.
+
 ## Later checks
 
 Two more mixed charts were found and fixed, each with a test:
@@ -96,6 +110,5 @@ The fuzzer of the real commands, without changing maps or server faults, passed 
 
 These leads remain open:
 
-- Entries that clients have added stay in the former chart after a confirmed move, without a conflict.
 - The undo of a rename by release 0.4.0 blocks the next export.
 - A chart's owner stays blocked after an intruder from release 0.4.0 is unbound.

@@ -72,6 +72,7 @@ conflict is resolved.`,
 		"resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the export")
 	set.StringVar(&flags.resolutionPaths.ConfirmIdentity, "confirm-identity", "",
 		"declare that the patient of each identity conflict in `FILE` is the person of that chart")
+	addReviewedChartFlag(command, &flags.run.ReviewedChartIDs)
 	set.BoolVar(&flags.run.IsDryRun, "dry-run", false,
 		"list the entries that would be added, updated and removed, and write nothing")
 	set.Int64Var(&flags.maxRemovals, "max-removals", 0, fmt.Sprintf(
@@ -84,6 +85,11 @@ conflict is resolved.`,
 	command.MarkFlagsMutuallyExclusive("patient-map", "shared-patient-ids")
 	flags.addExportFlags(command)
 	return command
+}
+
+func addReviewedChartFlag(command *cobra.Command, chartIDs *[]string) {
+	command.Flags().StringSliceVar(chartIDs, "reviewed-chart", nil,
+		"let the charts with these `IDS` lose or change their person although clients have edited them")
 }
 
 // addExportFlags adds the flags that say what the export has.

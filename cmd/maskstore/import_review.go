@@ -75,6 +75,7 @@ An entry that a client has edited since becomes a conflict. After an interruptio
 		},
 	}
 	flags.addFlags(command)
+	addReviewedChartFlag(command, &flags.reviewedChartIDs)
 	return command
 }
 
@@ -149,6 +150,7 @@ type revisionFlags struct {
 	bulkFlags
 	isDryRun           bool
 	temporaryDirectory string
+	reviewedChartIDs   []string // only of undo
 }
 
 func (f *revisionFlags) addFlags(command *cobra.Command) {
@@ -170,7 +172,7 @@ func (f *revisionFlags) runRevision(
 		return err
 	}
 	defer cluster.Close()
-	options := fhirimport.ImportOptions{Options: f.options, IsDryRun: f.isDryRun}
+	options := fhirimport.ImportOptions{Options: f.options, IsDryRun: f.isDryRun, ReviewedChartIDs: f.reviewedChartIDs}
 	return runAndReport(command, report, options, func(options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
 		return run(cluster, options)
 	})

@@ -16,6 +16,24 @@ func FormatKey(patientID, resourceType string) string {
 	return "Patient/" + patientID + "/" + resourceType
 }
 
+// FormatPatientKey returns the key of the Patient list of the chart with patientID.
+func FormatPatientKey(patientID string) string { return FormatKey(patientID, "Patient") }
+
+// IsPatientKey reports whether key is that of a chart's Patient list.
+func IsPatientKey(key string) bool {
+	return strings.HasPrefix(key, "Patient/") && path.Base(key) == "Patient"
+}
+
+// ParsePatientID returns the ID of the chart that the list with key belongs to, or "" if it belongs to none.
+func ParsePatientID(key string) string {
+	rest, isChartKey := strings.CutPrefix(key, "Patient/")
+	if !isChartKey {
+		return ""
+	}
+	patientID, _, _ := strings.Cut(rest, "/")
+	return patientID
+}
+
 // ListKeys returns the keys that a patient's chart can have, in ascending order. An error wraps records.ErrInvalidKey.
 func ListKeys(patientID string) ([]string, error) {
 	if patientID == "" || strings.Contains(patientID, "/") {

@@ -100,19 +100,8 @@ func (l *List) assignIDs() {
 	}
 }
 
-// ProvesPatient reports whether the list shows that its patient exists. If not, call HasEntries for its PatientList.
+// ProvesPatient reports whether the list shows that its patient exists. If not, call chart.HasEntries for its PatientList.
 func (l *List) ProvesPatient() bool { return len(l.entries) > 0 || l.isIncomplete }
-
-// HasEntries reports whether value is a Bundle with an entry. Unlike ParseList, it needs no memory for the entries.
-func HasEntries(value []byte) bool {
-	entries := rawjson.FindValue(value, "entry")
-	return IsBundle(value) && entries.Kind() == '[' && entries[1:].Kind() == '{'
-}
-
-// IsBundle reports whether value declares itself a Bundle. It validates nothing.
-func IsBundle(value []byte) bool {
-	return rawjson.DecodeString(rawjson.FindValue(value, "resourceType")) == "Bundle"
-}
 
 // NewUnknownPatientError returns the error for a list whose patient nothing proves.
 func NewUnknownPatientError(name ListName) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/fhirapi"
 	"pickett.example/maskstore/internal/gateway/limits"
@@ -55,14 +56,18 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhirapi.List) ([]byte, error)) {
 	memory := c.memory.NewReservation()
 	defer memory.Release()
-	body, provesPatient, failure := h.renderList(c, name, memory, render)
-	if failure == nil && !provesPatient {
+	list, failure := h.renderList(c, name, memory, render)
+	// A Patient is written after the rest of its chart, and removed before it. So a list
+	// is truly empty only if it has the same version before and after a read of the Patient.
+	for isProven := list.provesPatient; failure == nil && !isProven; {
 		memory.Release()
-		// Import writes a Patient after the rest of its chart, so only a read that follows this check can prove a list empty.
+		previousVersion := list.version
 		if failure = h.checkPatient(c, name); failure == nil {
-			body, _, failure = h.renderList(c, name, memory, render)
+			list, failure = h.renderList(c, name, memory, render)
 		}
+		isProven = list.provesPatient || list.version == previousVersion
 	}
+	body := list.body
 	c.holdResponse(memory, cap(body))
 	if failure != nil {
 		writeOutcome(c.response, failure)
@@ -71,31 +76,38 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhi
 	c.writeFHIR(http.StatusOK, body)
 }
 
+// renderedList is the response for one version of a list.
+type renderedList struct {
+	body          []byte
+	version       maskstore.Version
+	provesPatient bool
+}
+
 // renderList leaves the memory for the body, and more, in parsingMemory.
 func (h *handler) renderList(
 	c *call, name fhirapi.ListName, parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
-) (body []byte, provesPatient bool, failure *problem) {
+) (renderedList, *problem) {
 	memory := c.newOperationMemory(estimateRead)
 	defer memory.reservation.Release()
 	record, failure := h.readRecord(c, name.Key(), memory)
 	if failure != nil && failure.Code != problemNotFound.Code {
-		return nil, false, failure
+		return renderedList{}, failure
 	}
 	if memory.reservation.Amount().Bytes == 0 {
 		c.chargeBytes(len(record.Value))
 	}
 	if refusal := c.reserveMemory(parsingMemory, estimateParsing(len(record.Value))); refusal != nil {
-		return nil, false, refusal
+		return renderedList{}, refusal
 	}
 	list, err := fhirapi.ParseList(name, fhirapi.Record{Value: record.Value, Exists: failure == nil, IsIncomplete: record.isIncomplete})
 	if err != nil {
-		return nil, false, convertError(err)
+		return renderedList{}, convertError(err)
 	}
 	if record.isIncomplete {
 		c.response.Header().Set(incompleteHeader, "true")
 	}
-	body, err = render(list)
-	return body, list.ProvesPatient(), convertError(err)
+	body, err := render(list)
+	return renderedList{body, record.Version, list.ProvesPatient()}, convertError(err)
 }
 
 // checkPatient returns problemUnknownPatient unless the chart of name has a Patient resource. It discloses nothing
@@ -108,7 +120,7 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName) (failure *problem
 	defer memory.reservation.Release()
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
 		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, func(records.Metadata) bool { return true })
-		if err == nil && !metadata.IsIncomplete && (!metadata.Exists || !fhirapi.HasEntries(value)) {
+		if err == nil && !metadata.IsIncomplete && (!metadata.Exists || !chart.HasEntries(value)) {
 			return fhirapi.NewUnknownPatientError(name)
 		}
 		return err

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/fhirapi"
 )
 
@@ -135,7 +136,7 @@ func (c *call) checkAcceptsJSON() *problem {
 // succeed, and store the resource under a key of its own, where no chart shows it.
 func (c *call) refuseSingleResource(value []byte) *problem {
 	mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
-	if mediaType != fhirapi.MediaType || fhirapi.IsBundle(value) {
+	if mediaType != fhirapi.MediaType || chart.IsBundle(value) {
 		return nil
 	}
 	return problemUnsupportedMediaType.withDetail("a record of the type %s must be a Bundle; give a FHIR client the base URL %s, "+

@@ -154,6 +154,23 @@ func TestFHIRSearchBesideAFirstImportIsNotEmpty(t *testing.T) {
 	requireFHIRBody(t, f.sendFHIR(http.MethodGet, "AllergyIntolerance?patient=7", ""), http.StatusOK, "peanut")
 }
 
+func TestFHIRSearchBesideAnUndoIsNotEmpty(t *testing.T) {
+	f := newFHIRFixture(t)
+	patientReadCount := 0
+	f.store.intercept = func(ctx context.Context, key string) (err error) {
+		if key == "Patient/7/Patient" {
+			patientReadCount++
+		} else if patientReadCount == 1 { // An import preceded the read of the Patient, and its undo has followed.
+			f.store.intercept = nil
+			_, err = f.store.Put(ctx, "Patient/7/Patient", []byte(`{"resourceType":"Bundle"}`))
+			requireNoError(t, err)
+			_, err = f.store.Put(ctx, allergies7, []byte(`{"resourceType":"Bundle"}`))
+		}
+		return err
+	}
+	requireOutcome(t, f.sendFHIR(http.MethodGet, "AllergyIntolerance?patient=7", ""), 404, "unknown_patient")
+}
+
 func TestFHIRRefusalsAreOutcomesAndReachNoRecord(t *testing.T) {
 	f := newFHIRFixture(t)
 	f.store.intercept = func(_ context.Context, key string) error { return fmt.Errorf("the request has reached %s", key) }

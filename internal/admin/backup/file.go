@@ -26,6 +26,7 @@ type Backup struct {
 	savedDeletions      keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
 	hasDamagedDeletions bool
 	hasLegacyHistory    bool // see bulk.ShowsLegacyHistory
+	hasPhase            [phaseCount]bool
 }
 
 // OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
@@ -66,6 +67,7 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 	b := &Backup{file: file, keyring: keyring, sourceStates: map[string]bulk.Record{}}
 	reader, err := b.readRecords(func(record bulk.Record) error {
 		b.Summary.addRecord(record)
+		b.hasPhase[getRestorePhase(record)] = true
 		b.hasLegacyHistory = b.hasLegacyHistory || bulk.ShowsLegacyHistory(record.Plaintext)
 		if source, path := bulk.ParseStateKey(record.Key); path == bulk.SourceStatePath {
 			b.sourceStates[source] = record

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/records"
 )
@@ -62,27 +61,34 @@ func (o RestoreOptions) getSelector() func(key string) bool {
 	}
 }
 
-// checkSelection refuses a key or a prefix that matches no record, as a mistyped one would.
-func (b *Backup) checkSelection(ctx context.Context, options RestoreOptions) error {
+// checkSelection refuses a key or a prefix that matches no record, as a mistyped one would, and a Patient without its lists.
+func (c *Cluster) checkSelection(ctx context.Context, source *Backup, options RestoreOptions) error {
+	isSelected := options.getSelector()
+	unselectedKeys := map[string][]string{}
 	keys, prefixes := slices.Compact(slices.Sorted(slices.Values(options.Keys))), slices.Clone(options.Prefixes)
 	// With Overwrite, this key removes the cluster's damaged list of deletions, which the backup may lack.
 	keys = slices.DeleteFunc(keys, func(key string) bool { return key == keylessDeletionsKey })
-	_, err := b.VisitRecords(func(record bulk.Record) error {
+	_, err := source.VisitRecords(func(record bulk.Record) error {
 		if !record.IsOmitted {
 			if index, ok := slices.BinarySearch(keys, record.Key); ok {
 				keys = slices.Delete(keys, index, index+1)
 			}
 			prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) })
 		}
+		if patientKey := findPatientKey(record); patientKey != "" && isSelected(patientKey) && !isSelected(record.Key) {
+			unselectedKeys[patientKey] = append(unselectedKeys[patientKey], record.Key)
+		}
 		return ctx.Err()
 	})
 	switch {
-	case err == nil && len(keys) > 0:
+	case err != nil:
+		return err
+	case len(keys) > 0:
 		return fmt.Errorf("the backup has no record with the key %q, so no record was written", keys[0])
-	case err == nil && len(prefixes) > 0:
+	case len(prefixes) > 0:
 		return fmt.Errorf("the backup has no record with the prefix %q, so no record was written", prefixes[0])
 	}
-	return err
+	return c.checkUnselectedLists(ctx, options.Options, unselectedKeys)
 }
 
 // Restore writes the values and tombstones of source under this cluster's secrets.
@@ -91,7 +97,7 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	ctx = records.WithSuspendedPartitions(ctx)
 	isSelected, recordCount := options.getSelector(), source.Summary.RecordCount
 	if options.hasSelection() {
-		if err := source.checkSelection(ctx, options); err != nil {
+		if err := c.checkSelection(ctx, source, options); err != nil {
 			return bulk.Counts{}, err
 		}
 		recordCount = -1
@@ -138,20 +144,9 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 		}
 		return err
 	})
-	if err == nil {
+	for phase := restorePhase(0); err == nil && phase < phaseCount; phase++ {
 		err = bulk.RunTasks(ctx, options.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
-			for key := range restorer.scan.orders {
-				if err := submit(newTask(bulk.Record{Plaintext: envelope.Plaintext{Key: key, Deleted: true}})); err != nil {
-					return err
-				}
-			}
-			_, err := source.VisitRecords(func(record bulk.Record) error {
-				if _, path := bulk.ParseStateKey(record.Key); record.IsOmitted || path == bulk.SourceStatePath || !isSelected(record.Key) {
-					return ctx.Err()
-				}
-				return submit(newTask(record))
-			})
-			return err
+			return restorer.visitPhase(ctx, phase, func(record bulk.Record) error { return submit(newTask(record)) })
 		})
 	}
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,7 +72,7 @@ func (b *batch) run(ctx context.Context) error {
 	for _, list := range b.lists {
 		list.ledger, list.startedAt = shard.Ledgers[list.Key], time.Now().UnixMicro()
 		list.oldConflicts, list.undoSteps = list.ledger.Conflicts, undoSteps[list.Key]
-		if b.pass == passDepartures {
+		if b.pass.isDeparture() {
 			list.undoSteps = selectAdditions(list.undoSteps, b.undoneRun)
 		}
 	}
@@ -80,6 +81,9 @@ func (b *batch) run(ctx context.Context) error {
 	}
 	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {
 		return err
+	}
+	if b.pass == passRemovedPatients {
+		b.lists = slices.DeleteFunc(b.lists, func(list *listUpdate) bool { return !list.result.OnlyRemovesEntries() })
 	}
 	if !b.options.IsDryRun {
 		if err := b.storeResults(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // ErrConfirmation means that a confirmation of identity cannot take effect in this command.
@@ -44,7 +45,7 @@ func listBindingConflicts(source string, bindings bindingMap) (conflicts []merge
 }
 
 func newBindingConflict(source string, binding identity.Binding) merge.Conflict {
-	conflict := merge.Conflict{Key: identity.FormatPatientKey(binding.ClaimedChartID)}
+	conflict := merge.Conflict{Key: chart.FormatPatientKey(binding.ClaimedChartID)}
 	if binding.SourceID != "" {
 		conflict.Resource = "Patient/" + binding.SourceID
 	}
@@ -82,7 +83,7 @@ func groupConfirmations(resolutions map[merge.Conflict]merge.Resolution) map[str
 	for conflict, resolution := range resolutions {
 		digest, err := strconv.ParseUint(conflict.Digests, 16, 64)
 		if err == nil && conflict.Reason == merge.ReasonIdentity && resolution == merge.ConfirmIdentity {
-			chartID := identity.ParseChartID(conflict.Key)
+			chartID := chart.ParsePatientID(conflict.Key)
 			confirmations[chartID] = append(confirmations[chartID], digest)
 		}
 	}
@@ -93,7 +94,7 @@ func groupConfirmations(resolutions map[merge.Conflict]merge.Resolution) map[str
 func (s *bindingStage) checkConfirmations() error {
 	slices.SortFunc(s.confirmed, func(a, b verdict) int { return cmp.Compare(a.State.ChartID, b.State.ChartID) })
 	for _, confirmed := range s.confirmed {
-		key := identity.FormatPatientKey(confirmed.State.ChartID)
+		key := chart.FormatPatientKey(confirmed.State.ChartID)
 		if s.blocked.hasChart(confirmed.State.ChartID) {
 			return fmt.Errorf("%w: %s stays blocked, because another patient of the source has a conflict about that "+
 				"chart, or the export precedes the confirmed name; resolve both patients together, with the newest export",

@@ -124,14 +124,21 @@ func (r *historyRunner) runLines(lines []string) {
 
 func (r *historyRunner) runRestore(selection, expectedError string) {
 	options := backup.RestoreOptions{Overwrite: true}
-	if selection == "new-cluster" {
+	switch selection {
+	case "new-cluster":
 		r.testCluster = newNamedCluster(r.t, "second")
 		options.Overwrite = false
-	} else if selection != "all" {
+	case "other-cluster":
+		r.testCluster = newNamedCluster(r.t, "second")
+		options.Prefixes = []string{"Patient/"}
+	case "all":
+	default:
 		options.Prefixes = []string{selection}
 	}
 	options.Concurrency = 1
+	checkEmptyLists := r.watchEmptyLists()
 	_, err := r.Restore(r.t.Context(), r.savedBackup, options)
+	checkEmptyLists()
 	if (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
 		r.t.Fatalf("error = %v, expected %q", err, expectedError)
 	}
@@ -140,6 +147,12 @@ func (r *historyRunner) runRestore(selection, expectedError string) {
 
 func (r *historyRunner) runClient(action string, arguments []string) {
 	key := patientKey
+	if action == "add-allergy" {
+		chartID, err := strconv.Atoi(arguments[0])
+		requireNoError(r.t, err)
+		r.addEntries(chartID, newClientEntry(arguments[1], arguments[1]))
+		return
+	}
 	if action == "edit-allergy" {
 		key = formatKey(0)
 	}
@@ -225,16 +238,22 @@ func (r *historyRunner) parseImport(source string, words []string) testImport {
 		case "files":
 			next = r.imports[source+"-"+value]
 			next.Resolutions = nil
+			next.ReviewedChartIDs = nil
 		case "map":
 			rows := strings.Fields(strings.NewReplacer(",", " ", ":", ",").Replace(value))
 			next = r.addPatientMap(next, rows...)
+		case "reviewed":
+			next.ReviewedChartIDs = strings.Split(value, ",")
 		case "complete":
 			next = next.markComplete()
 		case "undated":
 			next = next.omitExportTime()
 		case "delete":
-			request := `{"request":{"method":"DELETE","url":"` + value + `"}}`
-			next.input.DeletedPaths = r.writeLines(`{"resourceType":"Bundle","entry":[` + request + `]}`)
+			var bundles []string
+			for url := range strings.SplitSeq(value, ",") {
+				bundles = append(bundles, `{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"`+url+`"}}]}`)
+			}
+			next.input.DeletedPaths = r.writeLines(bundles...)
 		case "take":
 			next = next.resolveConflicts(merge.TakeSource, r.listOpenConflicts(source)...)
 		case "keep":
@@ -286,6 +305,9 @@ func (r *historyRunner) parseCommand(source string, words []string) historyComma
 		options.OnConflict = func(conflict merge.Conflict) error {
 			conflicts = append(conflicts, conflict)
 			return nil
+		}
+		if chartIDs, isReviewed := strings.CutPrefix(words[len(words)-1], "reviewed="); isReviewed {
+			options.ReviewedChartIDs = strings.Split(chartIDs, ",")
 		}
 		if words[0] == "undo" {
 			result, err = r.Undo(r.t.Context(), source+"-"+words[1], "", options)
@@ -357,7 +379,9 @@ func (r *historyRunner) runAfterDryRun(command historyCommand, before map[string
 		return actions, conflicts
 	}
 	predictedActions, predictedConflicts := runCommand(true)
+	checkEmptyLists := r.watchEmptyLists()
 	reportedActions, conflicts := runCommand(false)
+	checkEmptyLists()
 	actions := compareEntries(before, r.readAllEntries())
 	if !maps.Equal(predictedActions, actions) || !maps.Equal(reportedActions, actions) {
 		r.t.Fatalf("the dry run listed %v and the command %v, expected %v", predictedActions, reportedActions, actions)

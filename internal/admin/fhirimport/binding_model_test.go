@@ -12,9 +12,9 @@ import (
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // This model knows which person each allergy is about, and nothing about bindings. An allergy's code is its person,
@@ -219,7 +219,7 @@ func (m *bindingModel) confirmIdentities(source *bindingSource) {
 	dryRun.IsDryRun = true
 	_, conflicts, _ := m.runImport(m.t.Context(), dryRun) // the import itself reports a refusal
 	conflicts = slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool {
-		chartID := identity.ParseChartID(conflict.Key)
+		chartID := chart.ParsePatientID(conflict.Key)
 		return conflict.Reason != identityReason || m.hasOtherData(source, conflict.Resource, chartID)
 	})
 	if len(conflicts) > 0 {
@@ -248,7 +248,7 @@ func (m *bindingModel) hasOtherData(source *bindingSource, patientName, chartID 
 		}
 	}
 	isRestored := func(conflict merge.Conflict) bool {
-		return conflict.Reason != identityReason && !isGap(conflict) && identity.ParseChartID(conflict.Key) == chartID
+		return conflict.Reason != identityReason && !isGap(conflict) && chart.ParsePatientID(conflict.Key) == chartID
 	}
 	for _, resourceType := range []string{allergyType, patientType} {
 		for _, entry := range parseEntries(m.Memory.Records["Patient/"+chartID+"/"+resourceType].Value) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -120,5 +121,46 @@ func (c *testCluster) checkCodes(key string, expected ...string) {
 	c.t.Helper()
 	if actual := c.ListCodes(key); !slices.Equal(actual, expected) {
 		c.t.Fatalf("%s has %q, expected %q", key, actual, expected)
+	}
+}
+
+// listEmptyLists returns the keys of the allergy and prescription lists that the FHIR API would serve as empty.
+func (c *testCluster) listEmptyLists() (keys []string) {
+	for chartID := range 3 {
+		for _, resourceType := range []string{allergyType, requestType} {
+			key := formatListKey(chartID, resourceType)
+			record, err := c.Records.Read(c.t.Context(), key)
+			requireNoError(c.t, err)
+			isKnown := len(c.ListCodes(formatListKey(chartID, patientType))) > 0
+			if isKnown && len(c.ListCodes(key)) == 0 && !record.IsIncomplete() {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+// watchEmptyLists observes the state after each write of one command. Call the result after that command. It fails
+// the test if a known patient had an empty list that the patient has neither before nor after the command.
+func (c *testCluster) watchEmptyLists() (check func()) {
+	before := c.listEmptyLists()
+	var observed []string
+	var mutex sync.Mutex
+	c.Memory.InterceptWrite = func(_ string, write func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		err := write()
+		observed = append(observed, c.listEmptyLists()...)
+		return err
+	}
+	return func() {
+		c.t.Helper()
+		c.Memory.InterceptWrite = nil
+		expected := slices.Concat(before, c.listEmptyLists())
+		for _, key := range observed {
+			if !slices.Contains(expected, key) {
+				c.t.Fatalf("%s read as empty during the command, expected that only of %q", key, expected)
+			}
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // checkInterruptedUndos refuses an import while an undo may have moved only some of a patient's entries back.
@@ -41,7 +42,7 @@ func (s *bindingStage) checkLostRuns(bindings bindingMap, number int64) error {
 }
 
 // queueReturns queues the reservation of each chart to which the undo returns a patient,
-// and notes the charts that stay blocked.
+// and notes the charts that stay blocked or that a patient leaves.
 func (s *bindingStage) queueReturns(bindings bindingMap) (err error) {
 	for patient, binding := range bindings {
 		reverted := binding
@@ -49,19 +50,40 @@ func (s *bindingStage) queueReturns(bindings bindingMap) (err error) {
 		if reverted.IsBlocked() {
 			s.blocked.addCharts(reverted.ListCharts(), 0)
 		}
+		if reverted.HasOpenGap() {
+			s.addShard(&s.gapShards, plan.GetPatientShard(patient))
+		}
+		s.addVacatedCharts(binding.State, reverted.State)
 		for _, chartID := range reverted.ListHeldCharts() {
 			if !slices.Contains(binding.ListHeldCharts(), chartID) {
 				request := chartRequest{Operation: operationReturn, ChartID: chartID, Verdict: verdict{Patient: patient}}
 				err = cmp.Or(err, s.chartUpdates.Add(plan.GetShard(chartID), request))
+				if s.options.IsDryRun { // it stores no return, so revertBindings must apply it to its copy of the chart
+					err = cmp.Or(err, s.addRequest(request))
+				}
 			}
 		}
 	}
 	return err
 }
 
+// addVacatedCharts notes the charts that a patient leaves when an undo reverts its State from current to reverted.
+func (s *bindingStage) addVacatedCharts(current, reverted identity.State) {
+	s.stageMutex.Lock()
+	defer s.stageMutex.Unlock()
+	for _, chartID := range current.ListHeldCharts() {
+		if !slices.Contains(reverted.ListHeldCharts(), chartID) {
+			s.vacatedCharts[chartID] = true
+			if reverted.ChartID != "" { // otherwise the chart keeps its person, as after Unbind
+				s.reassignedCharts[chartID] = true
+			}
+		}
+	}
+}
+
 // queueUnrecordedReturn makes checkReturns cover a step of a run that no binding has a revision of.
 func (s *bindingStage) queueUnrecordedReturn(step merge.Step) error {
-	patient, chartID := step.FindReturningPatient(), identity.ParseChartID(step.Key)
+	patient, chartID := step.FindReturningPatient(), chart.ParsePatientID(step.Key)
 	if !step.PredatesBindings || patient == 0 || chartID == "" {
 		return nil
 	}
@@ -75,16 +97,19 @@ func (s *bindingStage) checkReturns(ctx context.Context) error {
 		charts, encodedBytes, err := bulk.ReadState[chartShard](ctx, s.store, formatChartShardKey(shard))
 		requests, decodeErr := items.Decode()
 		for _, request := range requests {
-			chart := charts.Charts[request.ChartID]
+			target := charts.Charts[request.ChartID]
 			id := identity.MemberID{Source: s.source.Name, Patient: request.Verdict.Patient}
-			if request.Operation == operationCheck && chart.HasOnlyOthers(id) {
+			if request.Operation == operationCheck && target.HasOnlyOthers(id) {
 				return 0, fmt.Errorf("the run cannot be undone, because it has removed entries from Patient/%s, to which "+
 					"only other patients are bound; if the source has not imported since the upgrade, do that first",
 					request.ChartID)
 			}
-			if !chart.MayReturn(id) {
+			if !target.MayReturn(id) {
 				return 0, fmt.Errorf("the run cannot be undone, because another source has since bound another person "+
 					"to Patient/%s; unbind that patient first", request.ChartID)
+			}
+			if target.HasSuccessors(id) {
+				s.addReassignedCharts(request.ChartID)
 			}
 		}
 		return encodedBytes, cmp.Or(err, decodeErr)

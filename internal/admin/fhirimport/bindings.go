@@ -39,6 +39,10 @@ type bindingStage struct {
 	unbindRequests map[fhir.SourcePatient]string  // the importRun.unboundIDs that were not found yet
 	confirmed      []verdict                      // of the confirmations that have applied
 	leavers        map[fhir.SourcePatient]*leaver // the patients whose entries leave their former charts
+	// reassignedCharts has the IDs of the charts from which the command moves a patient, or that get another person.
+	reassignedCharts map[string]bool
+	// vacatedCharts has the IDs of the charts that a patient leaves in an undo.
+	vacatedCharts map[string]bool
 }
 
 // verdict is the outcome of decideBindings for one patient.
@@ -65,17 +69,19 @@ func (c *patientCase) hasEntries(chartID string) bool {
 // newBindingStage requires that the command has begun. The caller must close the result.
 func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 	s := &bindingStage{
-		importRun:       r,
-		coverage:        coverage,
-		derivesBindings: !r.state.HasCheckedBindings,
-		confirmations:   groupConfirmations(r.options.Resolutions),
-		rows:            plan.NewShardQueue[identity.LedgerRow](r.plan.Options),
-		requests:        plan.NewShardQueue[chartRequest](r.plan.Options),
-		chartUpdates:    plan.NewShardQueue[chartRequest](r.plan.Options),
-		verdicts:        plan.NewShardQueue[verdict](r.plan.Options),
-		blocked:         newBlockedCharts(slices.Sorted(maps.Keys(r.plan.Types))),
-		unbindRequests:  map[fhir.SourcePatient]string{},
-		leavers:         map[fhir.SourcePatient]*leaver{},
+		importRun:        r,
+		coverage:         coverage,
+		derivesBindings:  !r.state.HasCheckedBindings,
+		confirmations:    groupConfirmations(r.options.Resolutions),
+		rows:             plan.NewShardQueue[identity.LedgerRow](r.plan.Options),
+		requests:         plan.NewShardQueue[chartRequest](r.plan.Options),
+		chartUpdates:     plan.NewShardQueue[chartRequest](r.plan.Options),
+		verdicts:         plan.NewShardQueue[verdict](r.plan.Options),
+		blocked:          newBlockedCharts(slices.Sorted(maps.Keys(r.plan.Types))),
+		unbindRequests:   map[fhir.SourcePatient]string{},
+		leavers:          map[fhir.SourcePatient]*leaver{},
+		reassignedCharts: map[string]bool{},
+		vacatedCharts:    map[string]bool{},
 	}
 	for _, sourceID := range r.unboundIDs {
 		s.unbindRequests[fhir.HashPatientID(sourceID)] = sourceID

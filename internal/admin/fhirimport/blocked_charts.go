@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // typeSet has a bit for each of blockedCharts.types. An export with more types shares the bits, which only adds gaps.
@@ -53,14 +53,14 @@ func (b *blockedCharts) hasChart(chartID string) bool {
 }
 
 // HasList implements plan.BlockedLists.
-func (b *blockedCharts) HasList(key string) bool { return b.hasChart(identity.ParseChartID(key)) }
+func (b *blockedCharts) HasList(key string) bool { return b.hasChart(chart.ParsePatientID(key)) }
 
 // SkipChange implements plan.BlockedLists.
 func (b *blockedCharts) SkipChange(key string, patient fhir.SourcePatient) {
 	index, _ := slices.BinarySearch(b.types, path.Base(key))
 	skippedTypes := typeSet(1) << (index % typeBitCount)
 	if patient == 0 {
-		b.addCharts([]string{identity.ParseChartID(key)}, skippedTypes)
+		b.addCharts([]string{chart.ParsePatientID(key)}, skippedTypes)
 		return
 	}
 	b.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -110,6 +111,7 @@ func (s *bindingStage) decideRequests(ctx context.Context) error {
 
 func (s *bindingStage) decideRequest(charts *chartShard, request chartRequest) error {
 	previous, confirmations := request.Verdict.State, s.confirmations[request.ChartID]
+	reassignedAt := charts.Charts[request.ChartID].ReassignedAt
 	if charts.applyRequest(s.source.Name, &request, confirmations) {
 		if err := s.chartUpdates.Add(plan.GetShard(request.ChartID), request); err != nil {
 			return err
@@ -123,6 +125,9 @@ func (s *bindingStage) decideRequest(charts *chartShard, request chartRequest) e
 		s.stageMutex.Lock()
 		s.confirmed = append(s.confirmed, request.Verdict)
 		s.stageMutex.Unlock()
+		if charts.Charts[request.ChartID].ReassignedAt != reassignedAt {
+			s.addReassignedCharts(request.ChartID)
+		}
 	}
 	return s.addVerdict(request.Verdict)
 }
@@ -181,7 +186,7 @@ type patientValue struct {
 }
 
 func (r *importRun) readPatientRecord(ctx context.Context, chartID string) (patientValue, error) {
-	key := identity.FormatPatientKey(chartID)
+	key := chart.FormatPatientKey(chartID)
 	record, err := r.Records.Read(ctx, key)
 	r.listSize.AddSample(len(record.Value))
 	if errors.Is(err, records.ErrUndecryptable) {

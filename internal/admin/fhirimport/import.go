@@ -53,8 +53,9 @@ type importRun struct {
 	dryRunMedications sync.Map
 	unfinishedSources []string // see findUnfinishedSources
 	bindings          *bindingStage
-	unboundIDs        []string // the source's IDs of the patients whose bindings the command ends
-	undoneRun         int64    // the number of the run that the command undoes, or 0
+	unboundIDs        []string        // the source's IDs of the patients whose bindings the command ends
+	takenKeys         map[string]bool // has the key of every resolution, and is true for those of TakeSource
+	undoneRun         int64           // the number of the run that the command undoes, or 0
 	pass              mergePass
 
 	legacyOnce sync.Once
@@ -65,7 +66,7 @@ type importRun struct {
 	result        ImportResult
 	hasUnordered  bool
 	lastLoggedRun int64           // the highest run number in a shard, which a restored state can be behind
-	vacatedKeys   map[string]bool // of the lists that passDepartures has changed
+	vacatedKeys   map[string]bool // of the lists that a pass before passChanges has changed
 }
 
 type shardInfo struct {
@@ -105,7 +106,12 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 		return r.result, err
 	}
 	r.state.deriveCoverage(r.result.EntryCounts)
-	refusal := errors.Join(r.checkSelection(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals())
+	editedKeys, err := r.bindings.findEditedLists(ctx)
+	if err != nil {
+		return r.result, err
+	}
+	refusal := errors.Join(
+		r.checkSelection(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals(), checkEditedLists(editedKeys))
 	if refusal != nil {
 		refusal = RefusalError{refusal}
 	}
@@ -126,7 +132,8 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 	for _, phase := range []func(context.Context) error{
 		r.bindings.storeBindings,
 		r.bindings.reportBindingConflicts,
-		func(ctx context.Context) error { return r.mergeLists(ctx, passChanges) },
+		r.bindings.setGapMarks,
+		r.mergeChanges,
 		r.bindings.updateGapMarks,
 		r.scanLegacyLists,
 		r.deleteExpiredParts,
@@ -202,7 +209,8 @@ func (r *importRun) checkInterruptedImports(next run) error {
 
 // planImport decides the bindings, and then compares the export with the source's ledgers. It completes next.
 func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
-	takenKeys := map[string]bool{} // has the key of every resolution
+	takenKeys := map[string]bool{}
+	r.takenKeys = takenKeys
 	for conflict, resolution := range r.options.Resolutions {
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 	}

@@ -55,42 +55,69 @@ func (r *importRun) writeMark(ctx context.Context, key, owner string, isIncomple
 	return err
 }
 
-// updateGapMarks marks the lists that have missed an export, and clears the marks of closed gaps.
-// It follows the merge, because only that supplies the resources of a closed gap.
-func (s *bindingStage) updateGapMarks(ctx context.Context) error {
-	if s.options.IsDryRun {
-		return nil
-	}
-	return runShardTasks(ctx, s.options.Options, func(shard int) (shardTask, error) {
-		if !s.gapShards.HasShard(shard) && !s.conflictShards.HasShard(shard) {
-			return nil, nil
-		}
-		return func(ctx context.Context) (int, error) {
-			return s.shards[shard].encodedBytes, s.updateShardMarks(ctx, shard)
-		}, nil
+// setGapMarks marks the lists that will have missed an export after the command. It precedes the merge,
+// which may remove their entries or add their chart's Patient.
+func (s *bindingStage) setGapMarks(ctx context.Context) error {
+	return s.visitGapShards(ctx, func(ctx context.Context, shard int) error {
+		return s.writeShardMarks(ctx, shard, false, func(binding identity.Binding) []string {
+			if s.source.IsUndo {
+				binding.RevertRuns(s.state.isUndone, nil)
+			}
+			return binding.ListIncompleteKeys()
+		})
 	})
 }
 
-// updateShardMarks records a key before it marks that list, and forgets the key only after it has cleared the mark.
+// updateGapMarks marks the lists that have missed an export, and clears the marks of closed gaps.
+// It follows the merge, because only that supplies the resources of a closed gap.
+func (s *bindingStage) updateGapMarks(ctx context.Context) error {
+	return s.visitGapShards(ctx, func(ctx context.Context, shard int) error {
+		if err := s.writeShardMarks(ctx, shard, true, identity.Binding.ListIncompleteKeys); err != nil {
+			return err
+		}
+		_, err := s.storeMarkedKeys(ctx, shard, identity.Binding.ListIncompleteKeys)
+		return err
+	})
+}
+
+// visitGapShards calls visit for each shard whose bindings may have gaps or marks, unless this is a dry run.
+func (s *bindingStage) visitGapShards(ctx context.Context, visit func(ctx context.Context, shard int) error) error {
+	if s.options.IsDryRun {
+		return nil
+	}
+	shards := s.gapShards
+	shards.AddShards(s.conflictShards)
+	return visitShards(ctx, s.options.Options, shards, func(ctx context.Context, shard int) (int, error) {
+		return s.shards[shard].encodedBytes, visit(ctx, shard)
+	})
+}
+
+// writeShardMarks marks the lists that listKeys returns for each binding of shard, and if clearsOthers, no others.
+// A binding has a key before that list is marked, and until the mark is cleared.
 // So the next command finishes the work of an interrupted one.
-func (s *bindingStage) updateShardMarks(ctx context.Context, shard int) error {
+func (s *bindingStage) writeShardMarks(
+	ctx context.Context, shard int, clearsOthers bool, listKeys func(identity.Binding) []string,
+) error {
 	bindings, err := s.storeMarkedKeys(ctx, shard, func(binding identity.Binding) []string {
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(binding.MarkedKeys, binding.ListIncompleteKeys()))))
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(binding.MarkedKeys, listKeys(binding)))))
 	})
 	if err != nil {
 		return err
 	}
 	for _, patient := range slices.Sorted(maps.Keys(bindings)) {
 		owner := fmt.Sprintf("%s/%x", s.source.Name, patient)
-		incompleteKeys := bindings[patient].ListIncompleteKeys()
+		incompleteKeys := listKeys(bindings[patient])
 		for _, key := range bindings[patient].MarkedKeys {
-			if err := s.writeMark(ctx, key, owner, slices.Contains(incompleteKeys, key)); err != nil {
+			isIncomplete := slices.Contains(incompleteKeys, key)
+			if !isIncomplete && !clearsOthers {
+				continue
+			}
+			if err := s.writeMark(ctx, key, owner, isIncomplete); err != nil {
 				return bulk.DescribeRecordError(key, err)
 			}
 		}
 	}
-	_, err = s.storeMarkedKeys(ctx, shard, identity.Binding.ListIncompleteKeys)
-	return err
+	return nil
 }
 
 // storeMarkedKeys sets the MarkedKeys of each binding of shard to the result of listKeys, and returns the bindings.

@@ -21,6 +21,8 @@ type ImportOptions struct {
 	MaxRemovals      *int64        // nil means the default limits
 	IsDryRun         bool          // only read the cluster
 	Resolutions      map[merge.Conflict]merge.Resolution
+	// ReviewedChartIDs are charts that may lose or change their person although clients have edited them.
+	ReviewedChartIDs []string
 
 	OnConflict    func(merge.Conflict) error // for each open conflict of the source, old or new
 	OnEntryChange func(merge.EntryChange) error

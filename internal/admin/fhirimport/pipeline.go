@@ -11,7 +11,9 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -29,11 +31,50 @@ const (
 // mergePass is one traversal of the plan's lists.
 type mergePass uint8
 
+// The FHIR API takes an empty list for a true one if its chart has a Patient. So a Patient is removed before
+// the chart's other entries, and plan.GetPhase adds one after them.
 const (
-	passDepartures mergePass = iota // removes the entries of the patients that leave a chart
-	passChanges                     // merges every list of the plan, and reports the conflicts
-	passLegacy                      // adds the rows of the entries that release 0.1.0 has imported
+	passDepartingPatients mergePass = iota // passDepartures for the Patient lists
+	passDepartures                         // removes the entries of the patients that leave a chart
+	passRemovedPatients                    // merges the Patient lists that only lose entries
+	passChanges                            // merges every list of the plan, and reports the conflicts
+	passLegacy                             // adds the rows of the entries that release 0.1.0 has imported
 )
+
+func (p mergePass) isDeparture() bool { return p == passDepartingPatients || p == passDepartures }
+
+// mergeDepartures removes the entries of the patients that leave a chart.
+func (r *importRun) mergeDepartures(ctx context.Context) error {
+	if err := r.mergeLists(ctx, passDepartingPatients); err != nil {
+		return err
+	}
+	return r.mergeLists(ctx, passDepartures)
+}
+
+// mergeChanges merges every list of the plan.
+func (r *importRun) mergeChanges(ctx context.Context) error {
+	mayRemovePatients := r.source.IsUndo || len(r.takenKeys) > 0 || r.plan.MayRemovePatients()
+	if mayRemovePatients && !r.options.IsDryRun {
+		if err := r.mergeLists(ctx, passRemovedPatients); err != nil {
+			return err
+		}
+	}
+	return r.mergeLists(ctx, passChanges)
+}
+
+// isInPass reports whether the current pass reads list.
+func (r *importRun) isInPass(list plan.List) bool {
+	isPatientList := chart.IsPatientKey(list.Key)
+	switch {
+	case r.pass.isDeparture():
+		isVacated := !r.source.IsUndo || r.bindings.vacatedCharts[chart.ParsePatientID(list.Key)]
+		return isVacated && isPatientList == (r.pass == passDepartingPatients)
+	case r.pass == passRemovedPatients:
+		isRemoval := func(change merge.Change) bool { return change.State.Presence != order.Present }
+		return isPatientList && (r.source.IsUndo || r.takenKeys[list.Key] || slices.ContainsFunc(list.Changes, isRemoval))
+	}
+	return true
+}
 
 // mergeLists merges the lists of one pass.
 func (r *importRun) mergeLists(ctx context.Context, pass mergePass) error {
@@ -112,10 +153,13 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 	}
 	var previousKey string
 	visitLists := r.plan.VisitLists
-	if r.pass == passDepartures && !r.source.IsUndo {
+	if r.pass.isDeparture() && !r.source.IsUndo {
 		visitLists = r.plan.VisitDepartures
 	}
 	err := visitLists(ctx, func(list plan.List) error {
+		if !r.isInPass(list) {
+			return nil
+		}
 		shard := plan.GetShard(list.Key)
 		isNextPhase := plan.GetPhase(list.Key) != plan.GetPhase(previousKey)
 		previousKey = list.Key
@@ -154,8 +198,8 @@ func (r *importRun) reportResult(list *listUpdate) error {
 			return err
 		}
 	}
-	if r.pass == passDepartures { // passChanges visits the list again
-		r.vacatedKeys[list.Key] = merged.IsChanged
+	if r.pass < passChanges { // that pass visits the list again
+		r.vacatedKeys[list.Key] = r.vacatedKeys[list.Key] || merged.IsChanged
 		return r.reportEntryChanges(merged.EntryChanges)
 	}
 	for _, conflict := range merged.Ledger.Conflicts {

@@ -9,8 +9,8 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 )
@@ -42,7 +42,7 @@ type reassignedCharts struct {
 
 // IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
 func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error) {
-	chartID := identity.ParseChartID(key)
+	chartID := chart.ParsePatientID(key)
 	if chartID == "" {
 		return false, nil
 	}
@@ -82,7 +82,7 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 		return s.VisitRecords(func(record bulk.Record) error {
 			_, path := bulk.ParseStateKey(record.Key)
 			isChartShard := strings.HasPrefix(record.Key, chartShardPrefix) && path == ""
-			if record.IsOmitted || (!isChartShard && !merge.IsPatientKey(record.Key)) {
+			if record.IsOmitted || (!isChartShard && !chart.IsPatientKey(record.Key)) {
 				return ctx.Err()
 			}
 			record.Value = bytes.Clone(record.Value)
@@ -101,9 +101,9 @@ func (s *ledgerGuard) comparePersons(ctx context.Context, saved envelope.Plainte
 	} else if err != nil {
 		return bulk.DescribeRecordError(saved.Key, err)
 	}
-	if merge.IsPatientKey(saved.Key) {
+	if chart.IsPatientKey(saved.Key) {
 		if identity.ParsePatientRecord(saved.Value).Contradicts(identity.ParsePatientRecord(current.Value)) {
-			s.foreignCharts.Store(identity.ParseChartID(saved.Key), true)
+			s.foreignCharts.Store(chart.ParsePatientID(saved.Key), true)
 		}
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // This file removes a patient's entries from a chart whose binding has ended, by Unbind or by a confirmed move.
@@ -80,7 +81,11 @@ func (s *bindingStage) planDepartures(ctx context.Context) error {
 	}
 	leaversByChart := map[string][]*leaver{}
 	for _, patient := range slices.Sorted(maps.Keys(s.leavers)) {
-		for _, chartID := range s.leavers[patient].State.FormerChartIDs {
+		state := s.leavers[patient].State
+		if state.ChartID != "" { // after Unbind, the chart keeps its person
+			s.addReassignedCharts(state.FormerChartIDs...)
+		}
+		for _, chartID := range state.FormerChartIDs {
 			leaversByChart[chartID] = append(leaversByChart[chartID], s.leavers[patient])
 			release := chartRequest{Operation: operationRelease, ChartID: chartID, Verdict: verdict{Patient: patient}}
 			if err := s.chartUpdates.Add(plan.GetShard(chartID), release); err != nil {
@@ -89,7 +94,7 @@ func (s *bindingStage) planDepartures(ctx context.Context) error {
 		}
 	}
 	return s.scanLedgers(ctx, func(key string, ledger merge.Ledger) (err error) {
-		for _, leaving := range leaversByChart[identity.ParseChartID(key)] {
+		for _, leaving := range leaversByChart[chart.ParsePatientID(key)] {
 			err = cmp.Or(err, s.planDeparture(leaving, key, ledger))
 		}
 		return err
@@ -120,5 +125,5 @@ func (s *bindingStage) vacateCharts(ctx context.Context) error {
 	if len(s.leavers) == 0 {
 		return nil
 	}
-	return s.mergeLists(ctx, passDepartures)
+	return s.mergeDepartures(ctx)
 }

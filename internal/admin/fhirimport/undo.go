@@ -25,7 +25,7 @@ func ParseRunID(runID string) (source string, number int64, err error) {
 }
 
 // Undo reverts what one run did to each resource that no later run of its source has stated. It may be repeated.
-// Of options it uses Options, IsDryRun and the callbacks. temporaryDirectory may be empty.
+// Of options it uses Options, IsDryRun, ReviewedChartIDs and the callbacks. temporaryDirectory may be empty.
 func (c *Cluster) Undo(
 	ctx context.Context,
 	runID, temporaryDirectory string,
@@ -69,6 +69,10 @@ func (c *Cluster) Undo(
 	if err := r.bindings.checkReturns(ctx); err != nil {
 		return r.result, err
 	}
+	editedKeys, err := r.bindings.findEditedLists(ctx)
+	if err = cmp.Or(err, checkEditedLists(editedKeys)); err != nil {
+		return r.result, err
+	}
 	err = r.updateSource(ctx, func(state *sourceState) error {
 		state.HasCheckedBindings = false
 		return markUndone(state)
@@ -86,13 +90,14 @@ func (r *importRun) executeUndo(ctx context.Context) error {
 		if r.options.IsDryRun || !r.state.findRun(r.undoneRun).ChangesBindings {
 			return nil
 		}
-		return r.mergeLists(ctx, passDepartures)
+		return r.mergeDepartures(ctx)
 	}
 	for _, phase := range []func(context.Context) error{
 		r.revertBaseURL,
 		r.bindings.storeReturns,
+		r.bindings.setGapMarks,
 		vacateCharts,
-		func(ctx context.Context) error { return r.mergeLists(ctx, passChanges) },
+		r.mergeChanges,
 		r.bindings.revertBindings,
 		r.bindings.updateGapMarks,
 		r.bindings.reportBindingConflicts,

@@ -361,6 +361,9 @@ func (c *Chart) MayReturn(id MemberID) bool {
 	})
 }
 
+// HasSuccessors reports whether the chart may have had another person since the Release of a former member.
+func (c *Chart) HasSuccessors(id MemberID) bool { return len(c.listSuccessors(id)) > 0 }
+
 // listSuccessors returns the members that were bound or released after a former member, and may be other persons.
 func (c *Chart) listSuccessors(id MemberID) []Member {
 	index := slices.IndexFunc(c.Members, func(member Member) bool { return member.MemberID == id && member.IsFormer })

@@ -2,25 +2,11 @@ package identity
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 )
-
-// FormatPatientKey returns the key of the Patient record of the chart with chartID.
-func FormatPatientKey(chartID string) string { return "Patient/" + chartID + "/Patient" }
-
-// ParseChartID returns the ID of the chart that the list with key belongs to, or "" if it belongs to none.
-func ParseChartID(key string) string {
-	rest, isChartKey := strings.CutPrefix(key, "Patient/")
-	if !isChartKey {
-		return ""
-	}
-	chartID, _, _ := strings.Cut(rest, "/")
-	return chartID
-}
 
 // PatientRecord is what the Patient record of a chart shows.
 type PatientRecord struct {

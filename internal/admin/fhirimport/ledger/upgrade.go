@@ -5,6 +5,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // This file converts the fields that only the formats 2 and 3 set to those of format 4. Those formats had no bindings,
@@ -68,7 +69,7 @@ func (s *step) upgrade() {
 	}
 	state := s.Row.Statement.State
 	isUnmerged := len(s.Row.Unordered) > 0 || (state.Digest != digest{} && state.Digest.Content != s.Base.Content)
-	s.Row.upgrade(merge.IsPatientKey(s.Key) && isUnmerged)
+	s.Row.upgrade(chart.IsPatientKey(s.Key) && isUnmerged)
 }
 
 // upgrade converts a row of format 2 or 3. isDisputed means that its list has a dispute.

@@ -116,6 +116,12 @@ type Result struct {
 	HasUnordered    bool      // the outcome of a Change depends on the order of exports
 }
 
+// OnlyRemovesEntries reports whether the merge removes an entry, and changes no other.
+func (r Result) OnlyRemovesEntries() bool {
+	isOther := func(change EntryChange) bool { return change.Action != ActionRemove }
+	return len(r.EntryChanges) > 0 && !slices.ContainsFunc(r.EntryChanges, isOther)
+}
+
 type merger struct {
 	Input
 	provenance provenance.Provenance

@@ -9,16 +9,12 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
+	"pickett.example/maskstore/internal/chart"
 )
-
-// IsPatientKey reports whether key is that of a list of Patient resources.
-func IsPatientKey(key string) bool {
-	return strings.HasPrefix(key, "Patient/") && path.Base(key) == "Patient"
-}
 
 // checkMergedPatients reports each of the source's Patient resources that says that its chart is split.
 func (m *merger) checkMergedPatients() {
-	if !IsPatientKey(m.Key) {
+	if !chart.IsPatientKey(m.Key) {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
@@ -39,7 +35,7 @@ func (r Row) ListStatements() []Statement { return append([]Statement{r.Statemen
 // resolvePatient returns the hash of the source's ID of the statement's patient, or 0 if that is unknown.
 func (s Statement) resolvePatient(key string) fhir.SourcePatient {
 	if s.State.Patient == fhir.UnmappedPatient {
-		return fhir.HashPatientID(identity.ParseChartID(key))
+		return fhir.HashPatientID(chart.ParsePatientID(key))
 	}
 	return s.State.Patient
 }
@@ -57,7 +53,7 @@ func (r Row) MayBelongTo(patient fhir.SourcePatient, key string) bool {
 // ListPatientRows returns what the ledger of the list with key shows about the patients of that chart.
 // Format 1 recorded no patients, so its rows have one only if the source hasSharedIDs with the cluster.
 func (l Ledger) ListPatientRows(key string, hasSharedIDs bool) (rows []identity.LedgerRow) {
-	chartID := identity.ParseChartID(key)
+	chartID := chart.ParsePatientID(key)
 	for name, row := range l.Rows {
 		for _, statement := range row.ListStatements() {
 			patientRow := identity.LedgerRow{
@@ -74,7 +70,7 @@ func (l Ledger) ListPatientRows(key string, hasSharedIDs bool) (rows []identity.
 			if patientRow.Patient == 0 && patientRow.IsPresent && isExported && hasSharedIDs && !name.IsMedication() {
 				patientRow.Patient = fhir.HashPatientID(chartID)
 			}
-			if IsPatientKey(key) && isExported {
+			if chart.IsPatientKey(key) && isExported {
 				patientRow.SourceID = path.Base(string(name))
 				patientRow.Patient = fhir.HashPatientID(patientRow.SourceID)
 				patientRow.Base = row.GetBase()

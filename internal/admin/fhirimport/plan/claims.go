@@ -5,6 +5,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // addClaims adds the claim of each patient of resource to its chart.
@@ -23,7 +24,7 @@ func (p *Plan) addClaims(resource fhir.Resource) error {
 		patient := fhir.HashPatientID(resource.Patients[index])
 		claim := identity.Claim{
 			SourceID: resource.Patients[index],
-			ChartID:  identity.ParseChartID(key),
+			ChartID:  chart.ParsePatientID(key),
 			SameAs:   p.Options.PatientMap.GetSameAs(patient),
 		}
 		if resource.Name.GetType() == "Patient" {

@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // FormatUnlistedKey returns the key of the list for one resource that has no patient. It holds
@@ -53,7 +54,7 @@ func GetPhase(key string) byte {
 	switch {
 	case bulk.IsStateKey(key):
 		return 0
-	case strings.HasSuffix(key, "/Patient"):
+	case chart.IsPatientKey(key):
 		return 2
 	}
 	return 1

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/spill"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -73,10 +75,11 @@ type Plan struct {
 	// Claims has what the export says about each patient, by GetPatientShard.
 	Claims *ShardQueue[identity.Claim]
 
-	byName, byList *spill.Sorter
-	history        History
-	fileTimes      map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
-	comparison     Comparison
+	byName, byList    *spill.Sorter
+	history           History
+	fileTimes         map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
+	comparison        Comparison
+	hasPatientRemoval atomic.Bool
 }
 
 // NewPlan returns a Plan without an export. The caller must close it.
@@ -201,10 +204,16 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 
 func (p *Plan) addToList(key string, name fhir.Name, listed item, position fhir.Position) error {
 	p.Shards.AddShard(GetShard(key))
+	if listed.kind != kindVisit && listed.state.Presence != order.Present && chart.IsPatientKey(key) {
+		p.hasPatientRemoval.Store(true)
+	}
 	return p.byList.Add(
 		spill.Entry{Key: formatListSortKey(key, name), Value: listed.encode(), Origin: uint64(position)},
 	)
 }
+
+// MayRemovePatients reports whether a change of VisitLists may remove an entry from a Patient list.
+func (p *Plan) MayRemovePatients() bool { return p.hasPatientRemoval.Load() }
 
 // checkGroups finds the problems that appear only after sorting, and completes p.Summary.
 func (p *Plan) checkGroups(ctx context.Context) error {

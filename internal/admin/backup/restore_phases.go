@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
+)
+
+// The FHIR API takes an absent or empty list for a true one if its chart has a Patient. So a restore removes
+// a Patient before it changes the chart's other lists, and adds one only after them.
+
+// restorePhase is a set of records that a restore finishes before it begins the next.
+type restorePhase uint8
+
+const (
+	phaseRemovedPatients restorePhase = iota
+	phaseLists                        // and every record that belongs to no chart
+	phasePatients
+	phaseCount
+)
+
+func getRestorePhase(record bulk.Record) restorePhase {
+	switch {
+	case !chart.IsPatientKey(record.Key):
+		return phaseLists
+	case chart.HasEntries(record.Value):
+		return phasePatients
+	}
+	return phaseRemovedPatients
+}
+
+// visitPhase calls visit for each selected record of phase, apart from the sources' states.
+func (s *stateRestorer) visitPhase(ctx context.Context, phase restorePhase, visit func(bulk.Record) error) error {
+	for key := range s.scan.orders {
+		tombstone := bulk.Record{Plaintext: envelope.Plaintext{Key: key, Deleted: true}}
+		if getRestorePhase(tombstone) != phase {
+			continue
+		}
+		if err := visit(tombstone); err != nil {
+			return err
+		}
+	}
+	if !s.source.hasPhase[phase] {
+		return nil
+	}
+	isSelected := s.options.getSelector()
+	_, err := s.source.VisitRecords(func(record bulk.Record) error {
+		_, path := bulk.ParseStateKey(record.Key)
+		if record.IsOmitted || path == bulk.SourceStatePath || !isSelected(record.Key) || getRestorePhase(record) != phase {
+			return ctx.Err()
+		}
+		return visit(record)
+	})
+	return err
+}
+
+// findPatientKey returns the key of the Patient list of the chart that record is a list with entries of, or "".
+func findPatientKey(record bulk.Record) string {
+	patientID := chart.ParsePatientID(record.Key)
+	if patientID == "" || !chart.HasEntries(record.Value) {
+		return ""
+	}
+	return chart.FormatPatientKey(patientID)
+}
+
+// checkUnselectedLists refuses a restore that would make a patient known without one of its lists.
+// unselectedKeys has, by the key of a selected Patient list, those lists of its chart that are not selected.
+func (c *Cluster) checkUnselectedLists(ctx context.Context, options bulk.Options, unselectedKeys map[string][]string) error {
+	return bulk.RunTasks(ctx, options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
+		for patientKey, keys := range unselectedKeys {
+			if err == nil {
+				err = submit(bulk.Task{Run: func(ctx context.Context) error { return c.checkChart(ctx, patientKey, keys) }})
+			}
+		}
+		return err
+	})
+}
+
+func (c *Cluster) checkChart(ctx context.Context, patientKey string, unselectedKeys []string) error {
+	patient, err := c.readIfDecryptable(ctx, patientKey)
+	if err != nil || chart.HasEntries(patient.Value) {
+		return err
+	}
+	for _, key := range unselectedKeys {
+		list, err := c.readIfDecryptable(ctx, key)
+		if err != nil {
+			return err
+		}
+		isEdited := !list.Version.IsZero() && !provenance.Decode(bulk.GetPlaintext(list)).IsImported
+		if !isEdited && !chart.HasEntries(list.Value) {
+			return fmt.Errorf("the selection has %s but not %s, whose entries the cluster lacks, so that list would read as "+
+				"empty; no record was written; use --prefix %s", patientKey, key, chart.FormatKey(chart.ParsePatientID(key), ""))
+		}
+	}
+	return nil
+}
+
+// readIfDecryptable returns only the version of a record that does not decrypt.
+func (c *Cluster) readIfDecryptable(ctx context.Context, key string) (records.Record, error) {
+	record, err := c.Records.Read(ctx, key)
+	if errors.Is(err, records.ErrUndecryptable) {
+		return record, nil
+	}
+	return record, bulk.DescribeRecordError(key, err)
+}
