@@ -19,12 +19,12 @@ func init() {
 			Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
 		},
 		{
-			Name: "skipped-epoch-is-ignored", File: "internal/protocol/replica/membership.go",
-			Old: "next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)\n\tskipsEpoch := ", New: "members; skipsEpoch := false && ",
+			Name: "skipped-epoch-is-ignored", File: "internal/protocol/replica/map_change.go",
+			Old: "next.GetUninterruptedPartitions(serverID, current.Epoch),\n\t\tskipsEpoch: ", New: "next.GetPartitionsOf(serverID), skipsEpoch: false && ",
 			Test: "TestServerThatMissedItsRemovalAndReturnCatchesUp",
 		},
 		{
-			Name: "boot-id-is-ignored", File: "internal/protocol/replica/recovery.go",
+			Name: "boot-id-is-ignored", File: "internal/protocol/replica/activation.go",
 			Old: "control.BootID != r.bootID.Load()", New: "false",
 			Test: "TestActivateIsIgnoredAfterCorruptionIsFound",
 		},

@@ -59,7 +59,7 @@ var serverMutations = []Mutation{
 		Test: "TestEmptyDiskHasALostTermUntilItGetsAFloor", NeedsSchedule: true,
 	},
 	{
-		Name: "returning-member-keeps-its-floor", File: "replica/membership.go",
+		Name: "returning-member-keeps-its-floor", File: "replica/map_change.go",
 		Old: "p.acceptor.LoseTerm()", New: "",
 		Test: "TestPromisesSurviveAMapChangeButNotALeaveOfTheGroup", NeedsSchedule: true,
 	},

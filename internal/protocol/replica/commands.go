@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -41,13 +42,24 @@ func (r *Replica) markStaleDisk(command *wire.MarkStaleDisk) wire.Status {
 		return wire.StatusStaleBootID
 	}
 	r.bootID.Store(r.options.Random())
-	r.markAllReturned()
-	r.markAllIncomplete()
+	r.markPartitionsStale()
 	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
 	if r.saveMetadata(r.Map(), r.Revocations()) != nil || r.recordFailure(r.setDirectoryID(r.bootID.Load())) != nil {
 		return wire.StatusStorageError
 	}
 	return wire.StatusOK
+}
+
+func (r *Replica) markPartitionsStale() {
+	r.lockPartitions()
+	defer r.unlockPartitions()
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.applyEvent(lifecycle.DiskMarkedStale)
+		p.acceptor.LoseTerm()
+		// An agent would take undecided records for a part of an old disk that is still a source.
+		p.undecided, p.unreadableRecords = nil, nil
+	}
 }
 
 func (r *Replica) changeDirectoryID(command *wire.ChangeDirectoryID) wire.Status {

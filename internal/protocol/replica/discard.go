@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -47,25 +48,8 @@ type discards struct {
 
 // markIncomplete records a loss that only a catch-up or a recovery repairs.
 func (p *partition) markIncomplete() {
-	p.state, p.isOnlyUnreadable, p.unreadableRecords = wire.StateIncomplete, false, nil
-}
-
-func (r *Replica) markAllIncomplete() {
-	r.lockPartitions()
-	defer r.unlockPartitions()
-	for index := range r.partitions {
-		r.partitions[index].markIncomplete()
-		r.partitions[index].acceptor.LoseTerm()
-		r.partitions[index].undecided = nil // An agent takes them for a part of an old disk that is still a source.
-	}
-}
-
-// markUnreadable is markIncomplete for a loss that ends with the read errors.
-func (p *partition) markUnreadable() {
-	p.hadReadErrors = true
-	if p.state != wire.StateIncomplete {
-		p.state, p.isOnlyUnreadable = wire.StateIncomplete, true
-	}
+	p.applyEvent(lifecycle.DataLost)
+	p.unreadableRecords = nil
 }
 
 // discardCorruptValue removes a version whose value is corrupt or unreadable, so that a repair
@@ -80,12 +64,12 @@ func (r *Replica) discardCorruptValue(corrupt recordVersion, cause error) bool {
 		p.mutex.Unlock()
 		return false
 	}
-	wasIncomplete, wasOnlyUnreadable := p.state == wire.StateIncomplete, p.isOnlyUnreadable
+	previousPhase := p.lifecycle.Phase
 	r.bootID.Store(r.options.Random())
 	unused := r.removeCorruptVersion(corrupt, cause)
 	p.mutex.Unlock()
 	// Compaction may erase the evidence once it is released, so the mark must be durable first.
-	isMarkDurable := wasIncomplete && wasOnlyUnreadable == p.isOnlyUnreadable
+	isMarkDurable := p.lifecycle.Phase == previousPhase
 	if isMarkDurable || r.saveMetadata(r.Map(), r.Revocations()) == nil {
 		r.log.Release(unused)
 	}
@@ -97,7 +81,7 @@ func (r *Replica) removeCorruptVersion(corrupt recordVersion, cause error) (unus
 	p := r.getPartition(corrupt.record)
 	discard := r.newDiscard(p, corrupt)
 	if errors.Is(cause, storage.ErrUnreadable) {
-		p.markUnreadable()
+		p.applyEvent(lifecycle.ReadFailed)
 		discard.unreadable = corrupt.location
 	} else {
 		p.markIncomplete()
@@ -183,7 +167,7 @@ func (r *Replica) saveActivation() error {
 	var unused []storage.Location
 	d.provisional = slices.DeleteFunc(d.provisional, func(discard provisionalDiscard) bool {
 		p, mayBeReadable := r.getPartition(discard.Record), !discard.unreadable.IsZero() || r.awaitsTailOf(discard.Record)
-		if p.state == wire.StateIncomplete || mayBeReadable && p.undecided[discard.Record] == wire.StateIncomplete {
+		if p.getState() == wire.StateIncomplete || mayBeReadable && p.undecided[discard.Record] == wire.StateIncomplete {
 			return false
 		}
 		if !r.isReplaced(&discard) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
@@ -11,14 +12,20 @@ import (
 // This file keeps wire.DiskPosition.BeforeRepair, the first position, while an agent may need it to detect an old disk.
 // Any append can move an old disk's log past the position that the agent has saved.
 
+// firstPosition says what the current opening has done about the first position. Replica.controlMutex guards the flags.
+type firstPosition struct {
+	mustSave                                 atomic.Bool // no manifest has it yet
+	wasActivated, isDiskAccepted, isReleased bool
+}
+
 // saveFirstPosition precedes an append for a request. On a full disk it returns storage.ErrDiskFull, and reads continue.
 func (r *Replica) saveFirstPosition() error {
-	if !r.mustSaveFirstPosition.Load() {
+	if !r.firstPosition.mustSave.Load() {
 		return nil
 	}
 	err := r.log.SaveStagedMetadata()
 	if err == nil {
-		r.mustSaveFirstPosition.Store(false)
+		r.firstPosition.mustSave.Store(false)
 	}
 	if errors.Is(err, storage.ErrDiskFull) {
 		return err
@@ -31,8 +38,8 @@ func (r *Replica) acceptDisk(command *wire.AcceptDisk) wire.Status {
 	if command.OpeningID != r.opening.OpeningID {
 		return wire.StatusOK
 	}
-	r.isDiskAccepted = true
-	r.mustSaveFirstPosition.Store(false)
+	r.firstPosition.isDiskAccepted = true
+	r.firstPosition.mustSave.Store(false)
 	if r.releaseFirstPosition() {
 		_ = r.saveOrDeferMetadata(r.Map(), r.Revocations()) // The next Status reply reports a storage failure.
 	}
@@ -42,10 +49,13 @@ func (r *Replica) acceptDisk(command *wire.AcceptDisk) wire.Status {
 // releaseFirstPosition ends the first position after an Activate, unless a disk that no agent has accepted may still be
 // a source. It reports whether the metadata must be saved, because a manifest has that position. The caller holds controlMutex.
 func (r *Replica) releaseFirstPosition() (needsSave bool) {
-	if !r.wasActivated || r.isFirstPositionReleased || !r.isDiskAccepted && slices.ContainsFunc(*r.members.Load(), r.mayBeUncheckedSource) {
+	if !r.firstPosition.wasActivated || r.firstPosition.isReleased {
 		return false
 	}
-	r.isFirstPositionReleased = true
+	if !r.firstPosition.isDiskAccepted && slices.ContainsFunc(*r.members.Load(), r.mayBeUncheckedSource) {
+		return false
+	}
+	r.firstPosition.isReleased = true
 	if needsSave = !r.log.StageMetadata(nil); !needsSave && !r.isMetadataDeferred {
 		r.clearPositionBeforeRepair()
 	}
@@ -54,13 +64,13 @@ func (r *Replica) releaseFirstPosition() (needsSave bool) {
 
 func (r *Replica) mayBeUncheckedSource(partition uint32) bool {
 	p := &r.partitions[partition]
-	return p.state == wire.StateRecovering || len(p.undecided) > 0 || r.hasUnreadableData(partition)
+	return p.getState() == wire.StateRecovering || len(p.undecided) > 0 || r.hasUnreadableData(partition)
 }
 
 // clearPositionBeforeRepair requires that the manifest is current. A copy from before the activation
 // has the same BeforeRepair, which an agent must then no longer accept. The caller holds controlMutex.
 func (r *Replica) clearPositionBeforeRepair() {
-	if r.isFirstPositionReleased && r.opening.BeforeRepair.Length != wire.UnknownLength {
+	if r.firstPosition.isReleased && r.opening.BeforeRepair.Length != wire.UnknownLength {
 		r.opening.BeforeRepair = wire.LogPosition{}
 	}
 }

@@ -5,14 +5,52 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
+
+// membership is the server's cluster map, and its groups in that map. It changes only while
+// Replica.controlMutex and every partition are locked, so any of those locks permits reading it.
+type membership struct {
+	clusterMap atomic.Pointer[cluster.Map]
+	members    atomic.Pointer[[]uint32] // the server's partitions, ascending
+	// getFormerPartitions returns the server's partitions in the earlier epochs of an unfinished change.
+	getFormerPartitions func() partitionSet
+	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map,
+	// and from answering clients.
+	refusedMinEpoch uint64
+	refusedEpoch    uint64 // of the last map whose refusal was logged; only controlMutex guards it
+}
+
+// Map returns the current cluster map.
+func (m *membership) Map() *cluster.Map { return m.clusterMap.Load() }
+
+// setMap makes clusterMap current. The caller holds every lock, or has the only reference to m.
+func (m *membership) setMap(serverID string, clusterMap *cluster.Map, members []uint32) {
+	// The set costs a placement for each epoch of the change, and only a recovery needs it.
+	m.getFormerPartitions = sync.OnceValue(func() partitionSet {
+		partitions := newPartitionSet(clusterMap.PartitionCount)
+		for _, former := range clusterMap.ListFormerMemberships() {
+			isServer := func(server uint16) bool { return former.PreviousServers[server].ID == serverID }
+			for index := range clusterMap.PartitionCount {
+				if slices.ContainsFunc(former.GetPreviousGroup(uint32(index)), isServer) {
+					partitions.add(index)
+				}
+			}
+		}
+		return partitions
+	})
+	m.members.Store(&members)
+	m.clusterMap.Store(clusterMap)
+}
 
 func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.Status {
 	err := r.installSignedState(request.Control)
@@ -85,60 +123,17 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	if err := current.CheckKeepsBallots(next); err != nil {
 		return r.refuseMap(next, err)
 	}
-	members := next.GetPartitionsOf(r.options.ServerID)
-	// In an epoch that it never saw, the server may have been outside one of its groups.
-	uninterrupted := next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)
-	skipsEpoch := !next.IsDerivedFrom(current)
-	followsRecovery := current.Epoch < next.Recovery.RecoveredEpoch
-	hasMissedRecovery := current.Epoch < next.Recovery.MinEpochs[r.options.ServerID]
-	// A recovery from an old copy of the administrator's directory may have lower epochs than a map from before it.
-	omitsSuspension := current.Recovery.IsAwaitingRestore() && !next.Recovery.IncludesRecoveries(&current.Recovery)
-	entersRecovery := omitsSuspension
-	var deleted []*partition
+	change := newMapChange(r.options.ServerID, current, next)
 	r.lockPartitions()
-	if err := errors.Join(r.checkMinEpoch(next), r.checkResumption(next, omitsSuspension)); err != nil {
+	if err := errors.Join(r.checkMinEpoch(next), r.checkResumption(next, change.omitsSuspension)); err != nil {
 		r.unlockPartitions()
 		return err
 	}
-	isReturned := hasMissedRecovery && r.hasCompleteRecords()
-	for index := range r.partitions {
-		p := &r.partitions[index]
-		_, isNextMember := slices.BinarySearch(members, uint32(index))
-		if p.wasRead && (hasMissedRecovery || omitsSuspension || isNextMember || len(next.PreviousServers) == 0) {
-			p.wasRead, p.hadRecordsAtOpening = false, p.mayHaveRecords()
-		}
-		p.isReturned = p.isReturned || isReturned && p.hadRecordsAtOpening
-		if followsRecovery {
-			p.unreadableRecords = nil
-		}
-		if followsRecovery && p.isOnlyUnreadable {
-			p.markIncomplete() // The recovery may drop the versions that are unreadable now.
-		}
-		if omitsSuspension && current.Recovery.IsPartitionSuspended(uint32(index)) {
-			p.markIncomplete()
-		}
-		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); hasMissedRecovery || !p.isMember || !isUninterrupted {
-			p.isMember = isNextMember
-			p.markIncomplete()
-			p.acceptor.LoseTerm()
-			p.undecided = nil
-			entersRecovery = entersRecovery || p.isMember
-		} else if skipsEpoch {
-			p.state, entersRecovery = max(p.state, wire.StateRecovering), true
-		}
-		if !p.isMember && len(next.PreviousServers) == 0 && p.committed.count+len(p.pending) > 0 {
-			r.deletedAt[uint32(index)] = next.Epoch
-			deleted = append(deleted, p.detachRecords())
-		}
-	}
-	if entersRecovery {
-		r.bootID.Store(r.options.Random())
-	}
+	deleted := r.applyMapChange(change)
 	r.addRecoveryBoundary(next)
 	err := r.saveMetadata(next, r.Revocations())
 	if err == nil {
-		r.members.Store(&members)
-		r.setMap(next)
+		r.setMap(r.options.ServerID, next, change.members)
 	}
 	r.unlockPartitions()
 	if err != nil {
@@ -184,26 +179,18 @@ func (r *Replica) refuseMap(next *cluster.Map, err error) error {
 func (r *Replica) hasCompleteRecords() bool {
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if p.hasCompleteRecords() || p.mayHaveRecords() && r.isFormerMember(uint32(index)) {
+		if p.lifecycle.HasCompleteRecords(p.hasRecords()) || (p.mayHaveRecords() && r.isFormerMember(uint32(index))) {
 			return true
 		}
 	}
 	return false
 }
 
-// hasCompleteRecords reports whether p has a record and is not incomplete, or is incomplete only through read errors or its directory's age.
-func (p *partition) hasCompleteRecords() bool {
-	if p.isReturned || p.isOnlyUnreadable {
-		return true
-	}
-	return p.state != wire.StateIncomplete && p.committed.count+len(p.pending) > 0
-}
-
 // detachRecords empties p and returns a partition that has its records.
 func (p *partition) detachRecords() *partition {
 	detached := &partition{committed: p.committed, pending: p.pending}
 	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
-	p.hadRecordsAtOpening, p.isReturned = false, false
+	p.applyEvent(lifecycle.Emptied)
 	return detached
 }
 

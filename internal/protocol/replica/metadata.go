@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -50,20 +51,20 @@ func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *
 	awaitsTail := false
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if p.isReturned {
+		if p.lifecycle.IsReturned() {
 			state.Returned = append(state.Returned, uint32(index))
 		}
-		if p.wasRead {
+		if p.lifecycle.Copies == lifecycle.CopiesRead {
 			if state.ReadPartitions == nil {
 				state.ReadPartitions = newPartitionSet(len(r.partitions))
 			}
 			state.ReadPartitions.add(index)
 		}
 		switch {
-		case p.isOnlyUnreadable:
+		case p.lifecycle.Phase == lifecycle.Unreadable:
 			state.Unreadable = append(state.Unreadable, uint32(index))
 			awaitsTail = awaitsTail || r.discards.awaitsTail(index)
-		case p.state == wire.StateIncomplete:
+		case p.getState() == wire.StateIncomplete:
 			continue
 		default:
 			state.Complete.add(index)
@@ -76,7 +77,7 @@ func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *
 		}
 	}
 	// An agent cannot compare a position whose length is unknown.
-	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.isFirstPositionReleased {
+	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.firstPosition.isReleased {
 		state.BeforeRepair = storedPosition(r.opening.BeforeRepair)
 	}
 	encoded, err := json.Marshal(state)

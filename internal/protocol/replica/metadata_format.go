@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -35,9 +36,9 @@ type metadata struct {
 	DeletedAt map[uint32]uint64 `json:"DeletedAt,omitempty"`
 	// Unreadable lists, in ascending order, the partitions that are complete if all of their data can be read.
 	Unreadable []uint32 `json:"Unreadable,omitempty"`
-	// Returned lists, in ascending order, the partitions with isReturned.
+	// Returned lists, in ascending order, the partitions with lifecycle.State.IsReturned.
 	Returned []uint32 `json:"Returned,omitempty"`
-	// ReadPartitions has one bit for each partition with wasRead, or is empty.
+	// ReadPartitions has one bit for each partition with lifecycle.CopiesRead, or is empty.
 	ReadPartitions partitionSet `json:"ReadPartitions,omitempty"`
 	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
 	// A log entry could not say this, because compaction reorders entries.
@@ -64,6 +65,28 @@ func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
 		return decoded, fmt.Errorf("the data belongs to server %q, expected %q", decoded.ServerID, serverID)
 	}
 	return decoded, nil
+}
+
+// decodeLifecycle returns the state with which a partition starts, which is never active.
+func (m *metadata) decodeLifecycle(index uint32, isMember bool) (state lifecycle.State) {
+	if m.ReadPartitions.contains(int(index)) {
+		state.Copies = lifecycle.CopiesRead
+	}
+	switch isReturned := containsPartition(m.Returned, index); {
+	case !isMember && isReturned:
+		state.Phase = lifecycle.OutsideReturned
+	case !isMember:
+		state.Phase = lifecycle.Outside
+	case isReturned:
+		state.Phase = lifecycle.Returned
+	case containsPartition(m.Unreadable, index):
+		state.Phase = lifecycle.Unreadable
+	case m.Complete.contains(int(index)):
+		state.Phase = lifecycle.Recovering
+	default:
+		state.Phase = lifecycle.Incomplete
+	}
+	return state
 }
 
 type undecidedRecord struct {

@@ -41,7 +41,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 		}
 	case request.Kind == wire.KindList && len(control.Partitions) == 1 && control.Limit > 0:
 		p := &r.partitions[control.Partitions[0]]
-		reply.State, reply.Control = p.state, &wire.ControlReply{BootID: r.bootID.Load(), HasReadErrors: r.hasReadErrors(control.Partitions[0])}
+		reply.State, reply.Control = p.getState(), &wire.ControlReply{BootID: r.bootID.Load(), HasReadErrors: r.hasReadErrors(control.Partitions[0])}
 		reply.Control.Entries, reply.Control.More = p.listRecords(r.getReaderView(),
 			request.Record, control.SkippedBuckets, int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
 	default:
@@ -53,7 +53,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 func (p *partition) getSummary() wire.Summary {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return wire.Summary{State: p.state, Hash: p.hash.Bytes(), RecordCount: uint32(p.committed.count), UndecidedCount: uint32(len(p.undecided))}
+	return wire.Summary{State: p.getState(), Hash: p.hash.Bytes(), RecordCount: uint32(p.committed.count), UndecidedCount: uint32(len(p.undecided))}
 }
 
 // summarizeBuckets hashes the records for each call, so that buckets cost no memory and no time in a write.
@@ -76,7 +76,7 @@ func (p *partition) summarizeBuckets() []wire.Summary {
 		summaries[record.GetBucket()].UndecidedCount++
 	}
 	for bucket := range summaries {
-		summaries[bucket].State, summaries[bucket].Hash = p.state, hashes[bucket].Bytes()
+		summaries[bucket].State, summaries[bucket].Hash = p.getState(), hashes[bucket].Bytes()
 	}
 	return summaries
 }
@@ -108,70 +108,4 @@ func (p *partition) listRecords(v view, first wire.RecordID, skipped wire.Bucket
 		entries = append(entries, entry)
 	}
 	return entries, false
-}
-
-// activatePartitions applies an Activate before it persists it. That
-// is safe because a crash in between only restores the stricter states.
-func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
-	if control.BootID != r.bootID.Load() {
-		return wire.StatusStaleBootID
-	}
-	if len(r.Map().ForkedMemberships) > int(control.FencedForkCount) {
-		return wire.StatusRecovering
-	}
-	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return !r.partitions[index].isMember }) {
-		return wire.StatusNotMember
-	}
-	undecidedRecords := map[*partition][]wire.RecordID{}
-	for _, record := range control.Undecided {
-		p := r.getPartition(record)
-		undecidedRecords[p] = append(undecidedRecords[p], record)
-	}
-	hasCompleted, hasDurableChange := false, false
-	for _, index := range control.Partitions {
-		if p := &r.partitions[index]; p.state != wire.StateActive {
-			var undecided map[wire.RecordID]wire.State
-			if len(undecidedRecords[p]) > 0 {
-				undecided = map[wire.RecordID]wire.State{}
-			}
-			for _, record := range undecidedRecords[p] {
-				undecided[record] = r.classifyUndecided(record)
-			}
-			maps.DeleteFunc(p.unreadableRecords, func(record wire.RecordID, _ bool) bool { return undecided[record] == wire.StateActive })
-			hasCompleted = hasCompleted || p.state == wire.StateIncomplete
-			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided)
-			p.mutex.Lock()
-			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided, false
-			p.hadReadErrors, p.isReturned = false, false
-			r.confirmFirstTerm(p)
-			p.mutex.Unlock()
-		}
-	}
-	for _, record := range control.Decided {
-		if p := r.getPartition(record); p.state == wire.StateActive && p.undecided[record] != wire.StateActive {
-			hasDurableChange = true
-			p.mutex.Lock()
-			delete(p.undecided, record)
-			delete(p.unreadableRecords, record)
-			p.mutex.Unlock()
-		}
-	}
-	r.wasActivated = true
-	hasDurableChange = r.releaseFirstPosition() || hasDurableChange
-	var err error
-	if hasCompleted || hasDurableChange && len(r.discards.provisional)+len(r.discards.unreadableTails) > 0 {
-		err = r.saveActivation()
-	} else if hasDurableChange {
-		err = r.saveOrDeferMetadata(r.Map(), r.Revocations())
-	}
-	return r.finishActivation(err)
-}
-
-// finishActivation returns the status of a request whose sender has delivered its revocations. saveErr may be nil.
-func (r *Replica) finishActivation(saveErr error) wire.Status {
-	if saveErr != nil {
-		return wire.StatusStorageError
-	}
-	r.hasBeenActivated.Store(true)
-	return wire.StatusOK
 }

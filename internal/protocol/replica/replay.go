@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/acceptor"
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -141,7 +142,7 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 	}
 	for _, entry := range damage.Values {
 		if p := r.getPartition(entry.Record); p.holdsValue(entry.Record, storedVersion{entry.Version, entry.Location}) {
-			p.markUnreadable() // The loop below reads the value again, and tells corruption from a read error.
+			p.applyEvent(lifecycle.ReadFailed) // The loop below reads the value again, and tells corruption from a read error.
 		}
 	}
 	var buffer []byte
@@ -154,13 +155,13 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 			p.acceptor.LoseTerm()
 		}
 		if awaitsTail {
-			p.markUnreadable()
+			p.applyEvent(lifecycle.ReadFailed)
 		}
-		if p.state != wire.StateIncomplete {
+		if p.getState() != wire.StateIncomplete {
 			continue
 		}
-		if p.isOnlyUnreadable && !awaitsTail {
-			p.state, p.isOnlyUnreadable = wire.StateRecovering, false // unless one of its values fails again
+		if !awaitsTail {
+			p.applyEvent(lifecycle.ReadsResumed) // unless one of its values fails again
 		}
 		for _, stored := range p.listVersions() {
 			_, err := r.log.ReadPayload(&buffer, stored.location, stored.version)

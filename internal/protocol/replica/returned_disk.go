@@ -2,10 +2,10 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -15,63 +15,20 @@ import (
 // suspension of a recovery. The caller holds the partition's lock.
 func (r *Replica) awaitsRecovery(index uint32) bool {
 	p := &r.partitions[index]
-	mayHaveCopies := p.hadRecordsAtOpening && p.mayHaveRecords()
-	return p.state == wire.StateIncomplete && mayHaveCopies && r.isSuspendedByRecovery(index) && (p.isMember || r.isFormerMember(index))
+	mayHaveCopies := p.lifecycle.Copies == lifecycle.CopiesUnread && p.mayHaveRecords()
+	return p.getState() == wire.StateIncomplete && mayHaveCopies && r.isSuspendedByRecovery(index) && (p.lifecycle.IsMember() || r.isFormerMember(index))
 }
 
-func (p *partition) mayHaveRecords() bool { return p.committed.count > 0 || p.hadReadErrors }
+func (p *partition) mayHaveRecords() bool { return p.lifecycle.MayHaveRecords(p.hasRecords()) }
 
 func (r *Replica) isSuspendedByRecovery(index uint32) bool {
 	recovery := &r.Map().Recovery
 	return recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
 }
 
-// markAllReturned precedes an agent's mark, so that the minimum epoch still applies to the directory. The caller holds controlMutex.
-func (r *Replica) markAllReturned() {
-	r.lockPartitions()
-	defer r.unlockPartitions()
-	for index := range r.partitions {
-		p := &r.partitions[index]
-		p.isReturned = p.hasCompleteRecords()
-	}
-}
-
 // mayStore reports whether a Store may run. The caller holds the partition's lock.
 func (r *Replica) mayStore(role pki.Role, request *wire.Request) bool {
 	return role == pki.RoleAdmin && request.IsRecovery || !r.awaitsRecovery(r.Map().GetPartition(request.Record))
-}
-
-// handleActivate omits such partitions from an agent's Activate, and refuses it if nothing remains. The caller holds controlMutex.
-func (r *Replica) handleActivate(role pki.Role, control wire.ControlRequest) wire.Status {
-	if role != pki.RoleAdmin && len(control.Partitions) > 0 {
-		control.Partitions = slices.DeleteFunc(slices.Clone(control.Partitions), r.hasUnreadCopies)
-		if len(control.Partitions) == 0 {
-			if len(control.Decided) == 0 {
-				return wire.StatusRecovering
-			}
-			control.Undecided = nil
-		}
-	}
-	if role == pki.RoleRepair {
-		r.keepDisputes(&control)
-	}
-	return r.activatePartitions(&control)
-}
-
-// keepDisputes changes an agent's Activate so that it decides no record that a recovery may have disputed.
-// The agent's sources may have answered before they had the dispute. The caller holds controlMutex.
-func (r *Replica) keepDisputes(control *wire.ControlRequest) {
-	isDisputed := func(record wire.RecordID) bool {
-		return r.getPartition(record).undecided[record] == wire.StateIncomplete && r.isSuspendedByRecovery(r.Map().GetPartition(record))
-	}
-	control.Decided, control.Undecided = slices.DeleteFunc(slices.Clone(control.Decided), isDisputed), slices.Clip(control.Undecided)
-	for _, index := range control.Partitions {
-		for record := range r.partitions[index].undecided {
-			if isDisputed(record) {
-				control.Undecided = append(control.Undecided, record)
-			}
-		}
-	}
 }
 
 // summarizePartition counts at least one record in such a partition, even if none is readable, so that a restore notices it.
@@ -81,7 +38,7 @@ func (r *Replica) summarizePartition(index uint32) wire.Summary {
 	if summary.RecordCount == 0 && r.hasUnreadCopies(index) {
 		summary.RecordCount = 1
 	}
-	if !r.partitions[index].isMember && r.hasUnreadCopies(index) {
+	if !r.partitions[index].lifecycle.IsMember() && r.hasUnreadCopies(index) {
 		summary.UndecidedCount = 1
 	}
 	return summary
@@ -100,7 +57,7 @@ func (r *Replica) hasUnreadCopies(index uint32) bool {
 // damaged since the signer checked it. The caller holds every lock.
 func (r *Replica) checkResumption(next *cluster.Map, omitsSuspension bool) error {
 	for index := range uint32(len(r.partitions)) {
-		if !r.partitions[index].isReturned && !omitsSuspension {
+		if !r.partitions[index].lifecycle.IsReturned() && !omitsSuspension {
 			continue
 		}
 		if r.awaitsRecovery(index) && !next.Recovery.IsPartitionSuspended(index) {

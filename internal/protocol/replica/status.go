@@ -43,7 +43,7 @@ func (r *Replica) Status() wire.ServerStatus {
 func (p *partition) addToStatus(status *wire.ServerStatus) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch p.state {
+	switch p.getState() {
 	case wire.StateActive:
 		status.ActiveCount++
 	case wire.StateRecovering:

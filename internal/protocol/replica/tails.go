@@ -39,7 +39,9 @@ func (r *Replica) listRecordsAwaitingTails() (records []wire.RecordID) {
 	for _, tail := range r.discards.finalTails {
 		records = append(records, tail.Exempt...)
 	}
-	return slices.DeleteFunc(records, func(record wire.RecordID) bool { return !r.getPartition(record).isMember || !r.awaitsTailOf(record) })
+	return slices.DeleteFunc(records, func(record wire.RecordID) bool {
+		return !r.getPartition(record).lifecycle.IsMember() || !r.awaitsTailOf(record)
+	})
 }
 
 // isInDiscardedTail requires controlMutex.
@@ -67,7 +69,7 @@ func (r *Replica) discardTails() {
 			return r.getPartition(record).getRecordState(record) == wire.StateActive
 		})
 		for partition := range r.partitions {
-			if p := &r.partitions[partition]; p.state == wire.StateActive && !tail.Partitions.contains(partition) {
+			if p := &r.partitions[partition]; p.getState() == wire.StateActive && !tail.Partitions.contains(partition) {
 				tail.Partitions.add(partition)
 				tail.Exempt = append(tail.Exempt, slices.SortedFunc(maps.Keys(p.undecided), wire.RecordID.Compare)...)
 			}

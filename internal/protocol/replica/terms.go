@@ -48,7 +48,7 @@ func (r *Replica) checkMembership(partitions []uint32) wire.Status {
 		if index >= uint32(len(r.partitions)) {
 			return wire.StatusInvalid
 		}
-		if !r.partitions[index].isMember {
+		if !r.partitions[index].lifecycle.IsMember() {
 			return wire.StatusNotMember
 		}
 	}
@@ -173,7 +173,7 @@ func (r *Replica) loadTerms(stored storedTerms) error {
 		p := &r.partitions[index]
 		p.acceptor.RaiseTerm(term)
 		// A directory without ballots has no stored terms. It has had only the first, unless it replaces a lost one.
-		isOriginal := p.state != wire.StateIncomplete || p.isOnlyUnreadable
+		isOriginal := p.lifecycle.IsCompleteIfReadable()
 		if stored.Kept.contains(index) || (!r.Map().UsesBallots() && isOriginal) {
 			p.acceptor.KeepTerm()
 		}

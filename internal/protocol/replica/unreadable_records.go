@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -11,7 +12,7 @@ import (
 // getStateIfReadable returns the state that record would have if all of its data were readable.
 func (p *partition) getStateIfReadable(record wire.RecordID) wire.State {
 	switch {
-	case p.state == wire.StateIncomplete && !p.isOnlyUnreadable:
+	case !p.lifecycle.IsCompleteIfReadable():
 		return wire.StateIncomplete
 	case p.unreadableRecords[record]:
 		return wire.StateRecovering
@@ -73,5 +74,5 @@ func (r *Replica) hasReadErrors(partition uint32) bool {
 // hasUnreadableData is wire.DiskPosition.HasUnreadableData for one partition. The caller holds controlMutex.
 func (r *Replica) hasUnreadableData(partition uint32) bool {
 	p := &r.partitions[partition]
-	return p.isOnlyUnreadable || len(p.unreadableRecords) > 0
+	return p.lifecycle.Phase == lifecycle.Unreadable || len(p.unreadableRecords) > 0
 }
