@@ -2,7 +2,6 @@ package maskstore
 
 import (
 	"pickett.example/maskstore/internal/jsonpatch"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -31,7 +30,7 @@ var (
 	ErrOutcomeUnknown = register.ErrOutcomeUnknown
 	// ErrConflict means that the record was not at the expected version, or that a patch does not apply.
 	// The write had no effect, and never will.
-	ErrConflict = conditional.ErrConflict
+	ErrConflict = records.ErrConflict
 	// ErrVersionLost means that a watched record's version is below one that the watch has seen. Either
 	// that version is of another record or cluster, or a recovery from lost disks has lost it.
 	ErrVersionLost = records.ErrVersionLost

@@ -35,7 +35,7 @@ func newCompareLiesCommand() *cobra.Command {
 			comparison.Behaviors = append(comparison.Behaviors, behavior)
 		}
 		if len(behaviorNames) == 0 {
-			comparison.Behaviors = byzantine.ListBehaviors(loaded.Cluster.UsesBallots())[1:]
+			comparison.Behaviors = byzantine.ListBehaviors()[1:]
 		}
 		if err := findBinaries(&flags.options); err != nil {
 			return err

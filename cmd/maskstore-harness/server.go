@@ -53,7 +53,7 @@ func newServerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "server.toml of the server to replace")
 	flags.StringVar(&secretsPath, "secrets", "", "a client.toml, whose secrets encrypt the forged values")
-	flags.StringVar(&behaviorName, "behavior", "", fmt.Sprintf("one of %v", byzantine.ListBehaviors(true)))
+	flags.StringVar(&behaviorName, "behavior", "", fmt.Sprintf("one of %v", byzantine.ListBehaviors()))
 	flags.StringVar(&behaviorFile, "behavior-file", "", "file that is polled for the name of another behavior")
 	flags.StringVar(&forgedValue, "forged-value", "forged", "plaintext of every forged value")
 	flags.BoolVar(&isAlone, "alone", false, "forge versions that no other server supports")

@@ -56,10 +56,10 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar((*string)(&campaign.Mutation), "mutation", "", fmt.Sprintf("inject a flaw: one of %v", simulation.Mutations))
 	flags.StringVar((*string)(&campaign.Transport), "transport", string(simulation.TransportBySeed),
 		fmt.Sprintf("what the clients use: one of %v", simulation.Transports))
-	flags.StringVar((*string)(&campaign.Ballots), "ballots", string(simulation.BallotsOff),
+	flags.StringVar((*string)(&campaign.Ballots), "ballots", string(simulation.BallotsBySeed),
 		fmt.Sprintf("when the cluster activates ballots: one of %v", simulation.BallotModes))
 	flags.BoolVar(&campaign.ChecksOnlyResults, "results-only", false, "check only what operations return, not the servers' states")
-	flags.BoolVar(&campaign.HasSmallTables, "small-tables", false, "give request tables a capacity that most seeds with ballots exceed")
+	flags.BoolVar(&campaign.HasSmallTables, "small-tables", false, "give request tables a capacity that most seeds exceed")
 	flags.BoolVar(&printsTrace, "trace", false, "print every message, fault and operation")
 	flags.BoolVar(&printsJSON, "json", false, "print the summary as JSON")
 	return command

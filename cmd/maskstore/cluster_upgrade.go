@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -13,12 +12,11 @@ import (
 func newClusterFinishUpgradeCommand() *cobra.Command {
 	return addAdministration(&cobra.Command{
 		Use:   "finish-upgrade",
-		Short: "Switch the cluster to the write protocol of release 0.5.0",
-		Long: `Switch the cluster to the write protocol of release 0.5.0, while it serves clients. This cannot be undone.
+		Short: "Enable writes in a cluster that release 0.4.0 or an earlier one has created",
+		Long: `Switch the cluster to the write protocol of release 0.5.0 and later. This cannot be undone.
 
-The command changes nothing unless "maskstore status" succeeds, and every server and repair agent
-runs release 0.5.0 or a later one. It cannot check gateways, workstations and other programs, so
-upgrade those first. Afterwards the servers refuse every program of an earlier release.
+Until then, this release serves only reads of a cluster that release 0.4.0 or an earlier one has created.
+The command changes nothing unless a write quorum of every group runs release 0.5.0 or a later one.
 After an interruption, run the command again.`,
 		Example: "  maskstore cluster finish-upgrade --config admin.toml",
 		Args:    cobra.NoArgs,
@@ -34,7 +32,7 @@ func runFinishUpgrade(a *administration, _ []string) error {
 	a.refreshMap()
 	if !a.Store().Map().UsesBallots() {
 		if err := a.checkUpgrade(); err != nil {
-			return fmt.Errorf("the cluster keeps its write protocol: %w", err)
+			return fmt.Errorf("the upgrade stays unfinished: %w", err)
 		}
 	}
 	isNew, err := upgrade.ActivateBallots(a, authority.Key(), time.Now())
@@ -53,9 +51,7 @@ func (a *administration) checkUpgrade() error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(a.command.Context(), serviceTimeout)
-	defer cancel()
-	return upgrade.CheckCluster(ctx, a.Credentials, a.Store(), report)
+	return upgrade.CheckCluster(a.Store().Map(), report)
 }
 
 func newClusterDeleteRegistersCommand() *cobra.Command {

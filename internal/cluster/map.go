@@ -39,6 +39,9 @@ const (
 // ErrNotActivated means that the cluster is still in epoch 0.
 var ErrNotActivated = errors.New(`the cluster is not activated; start every server and repair agent, and run "maskstore cluster activate"`)
 
+// ErrUpgradeUnfinished means that the map has no ballots yet. The cluster then serves only reads.
+var ErrUpgradeUnfinished = errors.New(`the cluster serves only reads until its upgrade is finished; run "maskstore cluster finish-upgrade"`)
+
 // Server is one storage server. Its ID is the one in its certificate.
 type Server struct {
 	ID      string `json:"id" toml:"id"`
@@ -220,7 +223,7 @@ func (m *Map) ID() wire.MapID { return m.id }
 // IsActivated reports whether records may be read and written under this map.
 func (m *Map) IsActivated() bool { return m.Epoch > 0 }
 
-// UsesBallots reports whether clients, servers and agents follow the rules of ballots under this map.
+// UsesBallots reports whether records may be written under this map. It is false only before the end of an upgrade from 0.4.0.
 func (m *Map) UsesBallots() bool { return m.BallotEpoch != 0 }
 
 // HasFrozenLogs reports whether the cluster uses ballots, and may still have auxiliary registers from before them.
@@ -228,12 +231,6 @@ func (m *Map) HasFrozenLogs() bool { return m.BallotEpoch > 1 && !m.HasDeletedRe
 
 // HasDeletedRegisters reports whether an absent auxiliary register may once have existed.
 func (m *Map) HasDeletedRegisters() bool { return m.RegisterDeletionEpoch != 0 }
-
-// UsesEndorsements reports whether every server signs endorsements and every agent relays them.
-// While this release speaks an earlier revision, only a map with ballots shows that.
-func (m *Map) UsesEndorsements() bool {
-	return wire.OldestRevision >= wire.BallotRevision || m.UsesBallots()
-}
 
 // Thresholds returns the reply counts of every group.
 func (m *Map) Thresholds() quorum.Thresholds { return m.thresholds }

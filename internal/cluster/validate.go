@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -95,9 +94,6 @@ func checkSameSite(a, b Server) error {
 	}
 	return nil
 }
-
-// ErrUpgradeUnfinished means that a map would have a field for which release 0.4.0 refuses it.
-var ErrUpgradeUnfinished = errors.New(`such a map needs release 0.5.0 on every host; first run "maskstore cluster finish-upgrade"`)
 
 func (m *Map) validateMemberships() error {
 	validate := func(membership Membership) error {

@@ -45,16 +45,6 @@ func (c *Coordinator) ReadReserving(
 	return b.ReadResult, b.Err
 }
 
-// Write stores a new version of record at a write quorum. Every error wraps register.ErrOutcomeUnknown
-// if the write may take effect, and register.ErrUnavailable otherwise.
-func (c *Coordinator) Write(ctx context.Context, record wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	b := blockingPool.Get().(*blockingOperation)
-	defer b.release()
-	b.Record, b.Write = record, &options
-	c.run(ctx, b)
-	return b.WriteResult, b.Err
-}
-
 // blockingOperation is an operation for which a goroutine waits.
 type blockingOperation struct {
 	engine.Operation

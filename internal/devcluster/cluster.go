@@ -45,8 +45,6 @@ type Options struct {
 	// UsesPreferredGroupSize makes GroupSize default to that of "maskstore init". Tests leave it
 	// unset, because the smallest groups have the least slack.
 	UsesPreferredGroupSize bool
-	// OmitsBallots is provision.Spec.OmitsBallots. An existing cluster keeps its write protocol.
-	OmitsBallots bool
 
 	// BasePort is the gateway's port; the other ports follow it. If it is zero, a new
 	// cluster uses DefaultBasePort. If both are zero, it reserves a free range.

@@ -169,7 +169,6 @@ func create(options Options) (ports *PortRange, err error) {
 			spec.Servers[index].Region = formatName("region-", index%l.SiteCount%options.RegionCount, options.RegionCount)
 		}
 	}
-	spec.OmitsBallots = options.OmitsBallots
 	if err := provision.CreateCluster(options.Directory, spec); errors.Is(err, fs.ErrExist) {
 		return ports, fmt.Errorf("%s has no %s but is in use; choose a new directory: %w", options.Directory, layoutFileName, err)
 	} else if err != nil {

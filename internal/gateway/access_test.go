@@ -106,7 +106,7 @@ func TestOnlyCheckedOperationsUseTheStore(t *testing.T) {
 					selectorCounts[selector.Sel.Name]++
 				}
 			}
-			if selectorCounts["store"] == selectorCounts["UsesBallots"] {
+			if selectorCounts["store"] == 0 {
 				continue
 			}
 			userCount++

@@ -47,8 +47,6 @@ type memoryStore struct {
 	records map[string]maskstore.Record
 }
 
-func (*memoryStore) UsesBallots() bool { return true }
-
 func (s *memoryStore) begin(ctx context.Context, key string) error {
 	s.mutex.Lock()
 	intercept := s.intercept

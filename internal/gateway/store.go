@@ -14,5 +14,4 @@ type recordStore interface {
 	) (records.Metadata, []byte, error)
 	ReadVersion(ctx context.Context, key string, limit *records.MemoryLimit) (maskstore.Version, error)
 	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
-	UsesBallots() bool
 }

@@ -36,7 +36,7 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 
 func (h *handler) executeWrite(c *call, w write) (maskstore.Version, *problem) {
 	// If the wait counted toward the timeout, each write could start too late to finish, and delay the next one as long.
-	release, refusal := h.writeQueues.admitWrite(c, w, h.getQueueWeight(c, w), h.timeout/2)
+	release, refusal := h.writeQueues.admitWrite(c, w, h.timeout/2)
 	if refusal != nil {
 		return maskstore.Version{}, refusal
 	}

@@ -30,18 +30,10 @@ type writeQueue struct {
 	memberCount int // guarded by writeQueues.mutex
 }
 
-// getQueueWeight returns the part of queueCapacityBytes that w takes.
-func (h *handler) getQueueWeight(c *call, w write) int64 {
-	replacesAnyVersion := w.operation != operationPatch && (c.conditions.isEmpty() || c.conditions.requiresOnlyExistence())
-	if replacesAnyVersion && !h.store.UsesBallots() {
-		return queueCapacityBytes // Without ballots the cluster does not batch such writes, and concurrent ones delay each other.
-	}
-	return int64(min(estimateReplacement(0, len(w.value)).Bytes, queueCapacityBytes))
-}
-
-// admitWrite waits until the queue of w has room for weight, for at most timeout, and only while c is connected.
-func (q *writeQueues) admitWrite(c *call, w write, weight int64, timeout time.Duration) (release func(), refusal *problem) {
+// admitWrite waits until the queue of w has room for it, for at most timeout, and only while c is connected.
+func (q *writeQueues) admitWrite(c *call, w write, timeout time.Duration) (release func(), refusal *problem) {
 	key := writeQueueKey{w.key, len(w.value) > maxSmallBytes}
+	weight := int64(min(estimateReplacement(0, len(w.value)).Bytes, queueCapacityBytes))
 	queue := q.joinQueue(key)
 	ctx, cancel := context.WithTimeout(c.request.Context(), timeout)
 	defer cancel()

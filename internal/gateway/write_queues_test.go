@@ -31,8 +31,6 @@ type serialStore struct {
 	writeDuration time.Duration
 }
 
-func (serialStore) UsesBallots() bool { return false }
-
 func (s serialStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
 	if request.Key == "key" {
 		if s.turn.Acquire(ctx, 1) != nil {
@@ -51,6 +49,15 @@ func runWithSerialStore(t *testing.T, test func(t *testing.T, f *fixture)) {
 		f := newFixture(t)
 		f.putRecord("key", "initial")
 		f.handler.store, f.handler.timeout = serialStore{f.store, semaphore.NewWeighted(1), turnDuration}, 10*time.Second
+		test(t, f)
+	})
+}
+
+// runWithFullQueue is runWithSerialStore with room for one small write in the queue of the record.
+func runWithFullQueue(t *testing.T, test func(t *testing.T, f *fixture)) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		queue := f.handler.writeQueues.joinQueue(writeQueueKey{recordKey: "key"})
+		requireNoError(t, queue.capacity.Acquire(t.Context(), int64(queueCapacityBytes-estimateReplacement(0, 100).Bytes)))
 		test(t, f)
 	})
 }
@@ -83,7 +90,7 @@ func TestEveryAcknowledgedWriteWithARequestIDIsStored(t *testing.T) {
 }
 
 func TestQueuedWriteWithARevokedTokenIsRefused(t *testing.T) {
-	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+	runWithFullQueue(t, func(t *testing.T, f *fixture) {
 		defer f.startPuts(2, time.Millisecond, "value")()
 		time.AfterFunc(turnDuration*3/2, func() { _, _ = revokingReader{strings.NewReader(""), f}.Read(nil) })
 		if status := f.putWithRequestID("revoked"); status != http.StatusUnauthorized {
@@ -93,7 +100,7 @@ func TestQueuedWriteWithARevokedTokenIsRefused(t *testing.T) {
 }
 
 func TestClosedConnectionLeavesTheWriteQueue(t *testing.T) {
-	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+	runWithFullQueue(t, func(t *testing.T, f *fixture) {
 		defer f.startPuts(10, 0, "value")()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -107,7 +114,7 @@ func TestClosedConnectionLeavesTheWriteQueue(t *testing.T) {
 }
 
 func TestOverloadedRecordKeepsItsThroughput(t *testing.T) {
-	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+	runWithFullQueue(t, func(t *testing.T, f *fixture) {
 		turn := f.handler.store.(serialStore).turn
 		requireNoError(t, turn.Acquire(t.Context(), 1))
 		defer f.startPuts(120, 100*time.Millisecond, "during the outage")()
@@ -125,7 +132,7 @@ func TestOverloadedRecordKeepsItsThroughput(t *testing.T) {
 func TestOverloadedRecordWithSlowWritesKeepsItsThroughput(t *testing.T) {
 	// At the second interval only one write waits at a time, so no order of the queue would help.
 	for interval, minSuccessCount := range map[time.Duration]int{3 * time.Second: 5, 6 * time.Second: 13} {
-		runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		runWithFullQueue(t, func(t *testing.T, f *fixture) {
 			f.handler.store = serialStore{f.store, semaphore.NewWeighted(1), 6900 * time.Millisecond}
 			if successCount := f.startPuts(16, interval, "value")(); successCount < minSuccessCount {
 				t.Errorf("%d of 16 PUTs succeeded at an interval of %v, expected at least %d", successCount, interval, minSuccessCount)
@@ -135,7 +142,7 @@ func TestOverloadedRecordWithSlowWritesKeepsItsThroughput(t *testing.T) {
 }
 
 func TestWriteWaitsInTheQueueForHalfOfTheTimeout(t *testing.T) {
-	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+	runWithFullQueue(t, func(t *testing.T, f *fixture) {
 		requireNoError(t, f.handler.store.(serialStore).turn.Acquire(t.Context(), 1))
 		defer f.startPuts(1, 0, "stalled")()
 		startedAt := time.Now()
@@ -146,7 +153,7 @@ func TestWriteWaitsInTheQueueForHalfOfTheTimeout(t *testing.T) {
 }
 
 func TestWritesBehindAStalledWriteSucceed(t *testing.T) {
-	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+	runWithFullQueue(t, func(t *testing.T, f *fixture) {
 		turn := f.handler.store.(serialStore).turn
 		requireNoError(t, turn.Acquire(t.Context(), 1))
 		defer f.startPuts(1, 6*time.Second, "stalled")()

@@ -87,8 +87,7 @@ func (w *write) computeStoredRequestID() uint64 {
 // evaluateRequest is the proposer.Change of a request that depends on the record.
 func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 	current, err := w.openRecord(base)
-	// A replacement needs only the version, so import and restore can repair a value that does not decrypt.
-	replacesUndecryptable := w.readBase != nil && errors.Is(err, ErrUndecryptable)
+	replacesUndecryptable := w.replacesUndecryptable && errors.Is(err, ErrUndecryptable)
 	if err != nil && !replacesUndecryptable {
 		return proposer.Effect{}, err
 	}

@@ -17,9 +17,9 @@ func (s *Store) Update(ctx context.Context, key string, change func(Record) (env
 }
 
 // Replace stores plaintext if the record that it names still has the version base, and otherwise returns
-// ErrConflict. The caller must just have read base from that record.
+// ErrConflict.
 func (s *Store) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	return s.replaceVersion(ctx, base, newReplacement(base, plaintext))
+	return s.replaceVersion(ctx, newReplacement(base, plaintext))
 }
 
 // RestoredValue is a value from a backup. WriteRequest explains the other fields.
@@ -34,7 +34,7 @@ func (s *Store) RestoreValue(ctx context.Context, base wire.Version, restored Re
 	request := newReplacement(base, restored.Plaintext)
 	request.FollowsLostWrites = restored.FollowsLostWrites
 	request.RestoredRequests = restored.Requests
-	return s.replaceVersion(ctx, base, request)
+	return s.replaceVersion(ctx, request)
 }
 
 func newReplacement(base wire.Version, plaintext envelope.Plaintext) WriteRequest {
@@ -42,8 +42,8 @@ func newReplacement(base wire.Version, plaintext envelope.Plaintext) WriteReques
 	return WriteRequest{Key: plaintext.Key, Change: change, Condition: RequireVersion(base), IsBulk: true}
 }
 
-func (s *Store) replaceVersion(ctx context.Context, base wire.Version, request WriteRequest) (wire.Version, error) {
-	request.readBase = &base
+func (s *Store) replaceVersion(ctx context.Context, request WriteRequest) (wire.Version, error) {
+	request.replacesUndecryptable = true
 	record, err := s.Write(ctx, request)
 	return record.Version, err
 }

@@ -13,11 +13,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// backgroundInterval separates the instants at which background writes start. One that started at
-// once would occupy the servers' disks just when the caller's next write arrives.
-const backgroundInterval = 50 * time.Millisecond
-
-// environment is the proposer.Environment and the conditional.Environment of one call on a real cluster.
+// environment is the proposer.Environment of one call on a real cluster.
 type environment struct {
 	store       *Store
 	ctx         context.Context
@@ -28,7 +24,7 @@ type environment struct {
 	// lastWitnessed is the last version that the call has read. It is nil unless the call has a Witness.
 	lastWitnessed *register.ReadResult
 
-	broadcastCount atomic.Uint64
+	ticketCount atomic.Uint64
 }
 
 // newEnvironment applies the default timeout to the whole call, and not to each of its steps.
@@ -75,28 +71,12 @@ func (e *environment) keepForWitness(result register.ReadResult) {
 	}
 }
 
-func (e *environment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	defer e.addStepTrace()
-	return e.store.coordinator.Write(e.ctx, id, options)
-}
-
 func (e *environment) addStepTrace() {
 	if e.callTrace != nil {
 		e.callTrace.Rounds += e.stepTrace.Rounds
 		e.callTrace.WaitedForHandshake = e.callTrace.WaitedForHandshake || e.stepTrace.WaitedForHandshake
 		e.stepTrace = engine.Trace{}
 	}
-}
-
-func (e *environment) StartWrite(id wire.RecordID, options register.WriteOptions) {
-	store := e.store
-	_ = store.backgroundWrites.Acquire(context.Background(), 1) // It fails only when its context ends.
-	go func() {
-		defer store.backgroundWrites.Release(1)
-		clock.Sleep(store.untilClose, backgroundInterval-clock.Now()%backgroundInterval)
-		// A failure costs only disk space, until the record's next conditional write.
-		_, _ = store.coordinator.Write(context.Background(), id, options)
-	}()
 }
 
 func (e *environment) Sleep(duration time.Duration) error {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"pickett.example/maskstore/internal/jsonpatch"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/sentinel"
 )
@@ -19,7 +18,7 @@ var (
 	// ErrValueTooLarge means that a value, a patch or a provenance exceeds its limit.
 	ErrValueTooLarge = sentinel.New("value too large")
 	// ErrConflict means that a write's Condition is false, or that its patch does not apply.
-	ErrConflict = conditional.ErrConflict
+	ErrConflict = sentinel.New("version conflict")
 	// ErrConditionFalse is the ErrConflict of a Condition.
 	ErrConditionFalse = fmt.Errorf("%w: the condition is false", ErrConflict)
 )

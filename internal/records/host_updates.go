@@ -20,9 +20,9 @@ const hostUpdateInterval = time.Hour
 // StartHostUpdates installs this host's published update at random intervals until Close. If the certificate
 // expires soon, it also does so at once and lets Close wait for that, so that short commands get a renewal too.
 func (s *Store) StartHostUpdates() {
-	if s.coordinator.Identity().ExpiresSoon(time.Now()) && s.backgroundWrites.TryAcquire(1) {
+	if s.coordinator.Identity().ExpiresSoon(time.Now()) && s.firstHostUpdate.TryAcquire(1) {
 		s.coordinator.StartTask(func(ctx context.Context) {
-			defer s.backgroundWrites.Release(1)
+			defer s.firstHostUpdate.Release(1)
 			_ = s.installHostUpdate(ctx) // The next interval repeats it.
 		})
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/proposer"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
@@ -14,11 +14,15 @@ import (
 // This file lets import and restore deal with the writes of an interrupted run.
 
 // FenceRecord returns the record's version after an empty ballot, which keeps its value.
-// Every write that was sent before the call has then taken effect, or never will. It needs a map with ballots.
+// Every write that was sent before the call has then taken effect, or never will.
 func (s *Store) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	env, cancel := s.newEnvironment(ctx)
 	defer cancel()
-	fenced, err := proposer.FenceRecord(env, s.keyring.GetRecordID(key))
+	id := s.keyring.GetRecordID(key)
+	if err := env.requireBallots(id); err != nil {
+		return wire.Version{}, err
+	}
+	fenced, err := proposer.FenceRecord(env, id)
 	return fenced.Version.ETag(), err
 }
 
@@ -43,6 +47,9 @@ func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version)
 	case clusterMap.UsesBallots() && !clusterMap.HasFrozenLogs():
 		return true, nil
 	}
-	isUnused, err := conditional.IsSlotUnused(env, id, slot)
-	return isUnused && !s.coordinator.Map().HasDeletedRegisters(), err
+	accepted, err := env.Read(auxiliary.GetLogID(id, slot.Counter), register.ReadOptions{IsRegular: true, OmitsValue: true})
+	if err != nil {
+		return false, err
+	}
+	return !auxiliary.HasReachedSlot(accepted.Version, slot) && !s.coordinator.Map().HasDeletedRegisters(), nil
 }

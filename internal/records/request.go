@@ -37,8 +37,8 @@ type WriteRequest struct {
 	// RestoredRequests is the Record.Requests of a restored value.
 	RestoredRequests []requesttable.Request
 
-	// readBase, unless nil, is the version that the caller has just read, which saves the auxiliary protocol a read.
-	readBase *wire.Version
+	// replacesUndecryptable lets import and restore repair a value that does not decrypt. The Change must not use that value.
+	replacesUndecryptable bool
 }
 
 // Change is a Put, a Delete, a Patch or an Update.

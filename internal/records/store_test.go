@@ -13,7 +13,6 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -31,14 +30,8 @@ type storeTest func(ctx context.Context, t *testing.T, openStore func() *Store)
 
 func TestStore(t *testing.T) {
 	runStoreTests(t, devcluster.Options{PartitionCount: 16}, map[string]storeTest{
-		"GrownValueIsReadOnlyWithMemory": testGrownValueIsReadOnlyWithMemory,
-	})
-}
-
-func TestStoreWithoutBallots(t *testing.T) {
-	runStoreTests(t, devcluster.Options{PartitionCount: 16, OmitsBallots: true}, map[string]storeTest{
-		"LargestValueLeavesNoSecondCopy":    testLargestValueLeavesNoSecondCopy,
 		"GrownValueIsReadOnlyWithMemory":    testGrownValueIsReadOnlyWithMemory,
+		"LargestValueIsStored":              testLargestValueIsStored,
 		"ValueUnderAnUnknownKeyIsCompleted": testValueUnderAnUnknownKeyIsCompleted,
 	})
 }
@@ -60,11 +53,11 @@ func runStoreTests(t *testing.T, options devcluster.Options, tests map[string]st
 	}
 }
 
-func testLargestValueLeavesNoSecondCopy(ctx context.Context, t *testing.T, openStore func() *Store) {
+func testLargestValueIsStored(ctx context.Context, t *testing.T, openStore func() *Store) {
 	writer, reader := openStore(), openStore()
 	plaintext := envelope.Plaintext{Key: strings.Repeat("k", wire.MaxKeyBytes), Writer: strings.Repeat("w", 255)}
 	var version wire.Version
-	for range 255 { // fills the log of winners
+	for range 255 { // lengthens the request table
 		version = must(writer.Replace(ctx, version, plaintext))
 	}
 	plaintext.Value, plaintext.Provenance = make([]byte, wire.MaxValueBytes), bytes.Repeat([]byte{1}, envelope.MaxProvenanceBytes)
@@ -74,40 +67,21 @@ func testLargestValueLeavesNoSecondCopy(ctx context.Context, t *testing.T, openS
 	if record := must(reader.Read(ctx, plaintext.Key)); record.Version != version || !bytes.Equal(record.Provenance, plaintext.Provenance) {
 		t.Errorf("read version %v with %d bytes of provenance, expected %v with %d", record.Version, len(record.Provenance), version, len(plaintext.Provenance))
 	}
-	auxiliaryBytes := 0
-	for _, id := range conditional.ListRelatedIDs(reader.keyring.GetRecordID(plaintext.Key)) {
-		auxiliaryBytes += len(must(reader.coordinator.Read(ctx, id, register.ReadOptions{})).Value)
-		if record := must(reader.ReadByID(ctx, id)); !record.Version.IsZero() {
-			t.Errorf("register %s reads as a record at version %v", id, record.Version)
-		}
-	}
-	if auxiliaryBytes == 0 || auxiliaryBytes > 4096 {
-		t.Errorf("the auxiliary registers hold %d bytes, expected 1 to 4096", auxiliaryBytes)
-	}
-}
-
-// crashingEnvironment fails the write of the record itself, when the value is already decided.
-type crashingEnvironment struct{ *environment }
-
-func (e crashingEnvironment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	if !conditional.IsAuxiliary(options.Version) {
-		return register.WriteResult{}, register.ErrUnavailable
-	}
-	return e.environment.Write(id, options)
 }
 
 func testValueUnderAnUnknownKeyIsCompleted(ctx context.Context, t *testing.T, openStore func() *Store) {
 	store, otherKeyring, plaintext := openStore(), must(envelope.NewKeyring(envelope.GenerateSecrets())), envelope.Plaintext{Key: t.Name()}
 	id := store.keyring.GetRecordID(plaintext.Key)
-	decided, stored, err := otherKeyring.SealVersion(nil, id, conditional.GetSuccessor(wire.Version{}), plaintext)
+	decided, stored, err := otherKeyring.SealVersion(nil, id, wire.Version{}.NextSlot(), plaintext)
 	must(0, err)
-	env, cancel := store.newEnvironment(ctx)
-	defer cancel()
-	if _, err := conditional.Replace(crashingEnvironment{env}, id, wire.Version{}, stored); !errors.Is(err, register.ErrOutcomeUnknown) {
-		t.Fatalf("the crashed write returned %v, expected %v", err, register.ErrOutcomeUnknown)
+	// The writer crashes between its Stores and its Commit.
+	version, clusterMap := decided, store.coordinator.Map()
+	version.RecordBallot = must(store.coordinator.Prepare(ctx, id, register.PrepareOptions{Minimum: wire.RecordBallot{Nonce: 1}})).Ballot
+	for _, server := range clusterMap.Servers {
+		must(store.coordinator.Call(ctx, server, &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: id, Version: version, Value: stored}))
 	}
-	if _, err := store.Replace(ctx, wire.Version{}, plaintext); !errors.Is(err, conditional.ErrConflict) {
-		t.Errorf("the competing write returned %v, expected %v", err, conditional.ErrConflict)
+	if _, err := store.Replace(ctx, wire.Version{}, plaintext); !errors.Is(err, ErrConflict) {
+		t.Errorf("the competing write returned %v, expected %v", err, ErrConflict)
 	}
 	if record, err := store.Read(ctx, plaintext.Key); record.Version != decided || !errors.Is(err, ErrUndecryptable) {
 		t.Errorf("Read returned version %v and %v, expected %v and %v", record.Version, err, decided, ErrUndecryptable)

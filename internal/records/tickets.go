@@ -21,15 +21,12 @@ func (e *environment) SendTicket(request *wire.Request) proposer.TicketAnswers {
 		generation: clusterMap.Recovery.GetGeneration(request.Record),
 		received:   make(chan *proposer.TicketAnswer, len(group)*(1+wire.MaxFollowUpCount)),
 	}
-	if !clusterMap.UsesBallots() {
-		return answers
-	}
 	request.Map = clusterMap.ID()
 	// A lost request whose answers matter is repeated until the call sends its next one.
 	var isNeeded func() bool
 	if request.Window > 0 {
-		number := e.broadcastCount.Add(1)
-		isNeeded = func() bool { return e.broadcastCount.Load() == number && e.ctx.Err() == nil }
+		number := e.ticketCount.Add(1)
+		isNeeded = func() bool { return e.ticketCount.Load() == number && e.ctx.Err() == nil }
 	}
 	for member, index := range group {
 		e.store.coordinator.Engine.Call(clusterMap.Servers[index], request, isNeeded, func(reply *wire.Reply, _ error) {

@@ -61,15 +61,9 @@ func newWrite(env *environment, request WriteRequest) (w *write, err error) {
 	return w, err
 }
 
-// runProtocol is the only place that selects a write protocol.
 func (w *write) runProtocol() (wire.Version, error) {
-	_, isReplacement := w.getReplacement()
-	isPlain := isReplacement && w.Condition.Holds == nil && w.RequestID == "" // The proposer runs it under any map.
-	if !isPlain && !w.env.store.coordinator.Map().UsesBallots() {
-		version, err := w.runAuxiliaryProtocol()
-		if !errors.Is(err, register.ErrProtocolChanged) || !errors.Is(err, register.ErrUnavailable) {
-			return version, err
-		}
+	if err := w.env.requireBallots(w.id); err != nil {
+		return wire.Version{}, err
 	}
 	if version, isFound, err := w.findFrozenCopy(); isFound || err != nil {
 		return version, err

@@ -29,7 +29,7 @@ func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identit
 	if peer.Role == pki.RoleRepair && kind == wire.KindMarkStaleDisk {
 		return peer.Role
 	}
-	isUnprovenAgent := peer.Role == pki.RoleRepair && current.Map().UsesEndorsements() && !g.hasAdmitted(current, peer)
+	isUnprovenAgent := peer.Role == pki.RoleRepair && !g.hasAdmitted(current, peer)
 	if peer.Role == pki.RoleAdmin || isUnprovenAgent {
 		return pki.RoleClient
 	}

@@ -51,8 +51,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, binaryPath string) *fixture {
-	// No agent runs, so nothing would supply the endorsements and floors that a map with ballots requires.
-	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0), OmitsBallots: true})
+	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0)})
 	f := &fixture{
 		TB:            t,
 		process:       c.Servers[0],
@@ -173,15 +172,22 @@ func (f *fixture) expectStatus(peer *rpc.Peer, request wire.Request, expected wi
 }
 
 // activate does what a repair agent does once it has compared the server with its groups.
+// No other server can endorse an agent, so the peer must be an administrator.
 func (f *fixture) activate(agent *rpc.Peer) {
 	f.Helper()
 	bootID := f.expectStatus(agent, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID
 	control := &wire.ControlRequest{BootID: bootID, Partitions: f.clusterMap.GetPartitionsOf(f.process.ID)}
 	f.expectStatus(agent, wire.Request{Kind: wire.KindActivate, Control: control}, wire.StatusOK)
+	floors := &wire.SetFloorRequest{BootID: bootID}
+	for _, partition := range control.Partitions {
+		floors.Terms = append(floors.Terms, wire.PartitionTerm{Partition: partition, Term: wire.FirstTerm})
+	}
+	f.expectStatus(agent, wire.Request{Kind: wire.KindSetFloor, SetFloor: floors}, wire.StatusOK)
 }
 
 func newStore(counter uint64, value []byte) wire.Request {
-	return wire.Request{Kind: wire.KindStore, Version: wire.Version{Counter: counter, Digest: sha256.Sum256(value)}, Value: value}
+	version := wire.Version{Counter: counter, Digest: sha256.Sum256(value), RecordBallot: wire.RecordBallot{Term: wire.FirstTerm}}
+	return wire.Request{Kind: wire.KindStore, Version: version, Value: value}
 }
 
 var readRequest = wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest}

@@ -25,7 +25,7 @@ func TestValueSurvivesRestartAndClientsWaitForActivation(t *testing.T) {
 		stop := f.runServer(Options{})
 		client := f.newPeer(f.newCredentials(pki.RoleClient))
 		f.expectStatus(client, readRequest, wire.StatusRecovering)
-		f.activate(f.newPeer(f.newCredentials(pki.RoleRepair)))
+		f.activate(f.newPeer(f.newCredentials(pki.RoleAdmin)))
 		if startIndex == 0 {
 			f.expectStatus(client, newStore(1, []byte("value")), wire.StatusOK)
 		}
@@ -127,7 +127,7 @@ func TestStorageIsReopenedAfterFailure(t *testing.T) {
 		options.FS = disk
 		openCount.Add(1)
 	}})
-	client, agent := f.newPeer(f.newCredentials(pki.RoleClient)), f.newPeer(f.newCredentials(pki.RoleRepair))
+	client, agent := f.newPeer(f.newCredentials(pki.RoleClient)), f.newPeer(f.newCredentials(pki.RoleAdmin))
 	for index, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
 		f.activate(agent)
 		acknowledged := newStore(uint64(2*index+1), []byte("acknowledged"))
@@ -163,7 +163,7 @@ func TestMonitorReportsReadinessAndMetrics(t *testing.T) {
 	if response := get("/readyz"); !strings.HasPrefix(response, "503 0 partitions are recovering and 16384 are incomplete") {
 		t.Errorf("/readyz before activation is %q", response)
 	}
-	f.activate(f.newPeer(f.newCredentials(pki.RoleRepair)))
+	f.activate(f.newPeer(f.newCredentials(pki.RoleAdmin)))
 	if response := get("/readyz"); response != "200 ok\n" {
 		t.Errorf("/readyz after activation is %q", response)
 	}

@@ -34,7 +34,7 @@ func TestStartWaitsForUnreadableManifestsUntilItsTimeout(t *testing.T) {
 			if count := openCount.Load(); count != expectedOpenCount {
 				t.Errorf("with timeout %v, attempt %d opened the storage, expected %d", timeout, count, expectedOpenCount)
 			}
-			f.activate(f.newPeer(f.newCredentials(pki.RoleRepair)))
+			f.activate(f.newPeer(f.newCredentials(pki.RoleAdmin)))
 			f.expectStatus(f.newPeer(f.newCredentials(pki.RoleClient)), readRequest, wire.StatusOK)
 		})
 	}

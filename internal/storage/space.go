@@ -14,7 +14,6 @@ type Priority int
 const (
 	PriorityWrite       Priority = iota // new data
 	PriorityRepair                      // a value that a read or a catch-up waits for
-	PriorityPromise                     // a step of a conditional write that may be a deletion
 	PriorityDeletion                    // a value that replaces a much larger one
 	PriorityMaintenance                 // commit entries and compaction
 )

@@ -13,6 +13,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
 )
@@ -63,15 +64,12 @@ func (f *fixture) countCookies(configPath string) (cookieCount int) {
 	return cookieCount
 }
 
-// The client cannot dial, so only the release's cookies and the servers' keys for them let it read.
-// Those in the archive expire, so the release's own programs issue new ones.
+// The client cannot dial, so only the cookies of release 0.5.0 and the servers' keys for them let it read.
+// Those in the archive expire, so that release's own programs issue new ones.
 func TestReleasedCookiesNeedNoHandshake(t *testing.T) {
-	runForEachRelease(t, compatibleReleases, testCookiesNeedNoHandshake)
-}
-
-func testCookiesNeedNoHandshake(t *testing.T, r release) {
-	previousBinary := r.buildBinary(t)
-	f, root := unpackRelease(t, r)
+	t.Parallel()
+	previousBinary := clustertest.BuildRelease(t, fifthReleaseCommit)
+	f, root := unpackRelease(t, fourthRelease)
 	configPath := filepath.Join(root, "bundles", "ward", "client.toml")
 	f.startReleasedCluster(previousBinary)
 	for f.countCookies(configPath) < len(f.Servers) {

@@ -18,6 +18,7 @@ func TestReleasedConditionalWritesContinue(t *testing.T) {
 func testConditionalWritesContinue(t *testing.T, r release) {
 	f, root := unpackRelease(t, r)
 	requireNoError(t, f.Start(f.ctx))
+	f.finishUpgrade()
 	client := f.openClient(f.ClientConfigPath())
 	defer client.Close()
 	entries, err := os.ReadDir(filepath.Join(root, "versions"))
@@ -47,13 +48,7 @@ func testConditionalWritesContinue(t *testing.T, r release) {
 				t.Fatalf("%s has version %v and value %.20q, expected %s and %.20q", key, version, record.Value, text, f.expected[key])
 			}
 		}
-		if key == "proposed" { // Its value is in the accepted register only, and the next proposer completes it.
-			record := putIf(key, version, maskstore.ErrConflict)
-			if proposal := readFile(t, filepath.Join(root, "proposals", key)); !bytes.Equal(record.Value, proposal) {
-				t.Fatalf("%s has value %.20q, expected the interrupted proposal %.20q", key, record.Value, proposal)
-			}
-			version = record.Version
-		}
+		// The activation has dropped the unacknowledged proposal that the record "proposed" has in its accepted register.
 		record := putIf(key, version, nil)
 		if string(record.Value) != "next" || record.Version.Sequence != version.Sequence+1 {
 			t.Errorf("%s has version %v and value %.20q, expected the successor of %v", key, record.Version, record.Value, version)

@@ -8,53 +8,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/clustertest"
 )
-
-// The steps are those of docs/runbooks/upgrade.md, except that the gateway and one workstation are never upgraded.
-func TestUpgradeToBallotsIsLinearizable(t *testing.T) {
-	previousBinary := fourthRelease.buildBinary(t)
-	f, root := unpackRelease(t, fourthRelease)
-	f.startReleasedCluster(previousBinary)
-	f.checkHistory(f.runEditors(previousBinary, func(h *listHistory) {
-		for _, server := range f.Servers {
-			f.waitForStatus()
-			f.requireUpgradeRefusal(server.ID)
-			requireNoError(t, errors.Join(server.Stop(), server.Start()))
-			f.waitForHandovers(h)
-		}
-		f.waitForStatus()
-		f.requireUpgradeRefusal(f.RepairAgents[0].ID)
-		requireNoError(t, errors.Join(f.RepairAgents[0].Stop(), f.RepairAgents[0].Start()))
-
-		// Before the activation, a restarted server needs no floor to count toward the earlier clients' write quorums.
-		f.waitForStatus()
-		requireNoError(t, errors.Join(f.Servers[0].Kill(), f.Servers[0].Start()))
-		f.waitForStatus()
-		requireNoError(t, f.Servers[1].Kill())
-		f.waitForHandovers(h)
-		f.requireUpgradeRefusal("not active")
-		requireNoError(t, f.Servers[1].Start())
-		f.waitForStatus()
-		f.waitForHandovers(h)
-
-		f.finishUpgrade()
-		h.usesBallots.Store(true)
-		f.waitForWrites(h)
-		requireNoError(t, errors.Join(f.Servers[2].Kill(), f.Servers[2].Start()))
-		f.waitForStatus()
-		requireNoError(t, f.Servers[3].Kill())
-		f.waitForWrites(h)
-		f.requireRefusal("wait 2", "cluster", "delete-registers")
-		f.runCommand("cluster", "delete-registers", "--min-age", "0")
-		f.waitForWrites(h)
-		requireNoError(t, f.Servers[3].Start())
-		f.waitForStatus()
-	}))
-	f.requireValueOrOpenProposal(f.ClientConfigPath(), root)
-	f.requireReleasedRecords(f.ClientConfigPath())
-}
 
 func (f *fixture) runCommand(arguments ...string) {
 	f.t.Helper()
@@ -76,23 +35,12 @@ func (f *fixture) finishUpgrade() {
 	f.runCommand("cluster", "finish-upgrade")
 }
 
-func (f *fixture) requireUpgradeRefusal(expectedCause string) {
-	f.t.Helper()
-	f.requireRefusal(expectedCause, "cluster", "finish-upgrade")
-}
-
-func (f *fixture) waitForWrites(h *listHistory) {
-	f.t.Helper()
-	targetCount := h.writeCount.Load() + 20
-	f.waitUntil("20 further writes have succeeded", func() bool { return h.writeCount.Load() >= targetCount })
-}
-
 func TestReleasedRecordsAreEditedInBallots(t *testing.T) {
 	runForEachRelease(t, allReleases, testRecordsAreEditedInBallots)
 }
 
 func testRecordsAreEditedInBallots(t *testing.T, r release) {
-	f, root := unpackRelease(t, r)
+	f, _ := unpackRelease(t, r)
 	requireNoError(t, f.Start(f.ctx))
 	client := f.openClient(f.ClientConfigPath())
 	defer client.Close()
@@ -102,13 +50,11 @@ func testRecordsAreEditedInBallots(t *testing.T, r release) {
 		requireNoError(t, err)
 		earlierVersions[key] = record.Version
 	}
-	f.waitForStatus()
-	f.finishUpgrade()
-	// This record has an open proposal, which an agent may have completed before the activation dropped it.
-	if _, hasProposal := earlierVersions["proposed"]; hasProposal {
-		delete(earlierVersions, "proposed")
-		f.requireValueOrOpenProposal(f.ClientConfigPath(), root)
+	if _, err := client.Put(f.ctx, "early", nil); !errors.Is(err, maskstore.ErrUnavailable) || !strings.Contains(err.Error(), "finish-upgrade") {
+		t.Errorf("Put before the activation returned %v, expected a refusal that names the command", err)
 	}
+	f.requireRefusal("finish-upgrade", "recover")
+	f.finishUpgrade()
 	f.requireReleasedRecords(f.ClientConfigPath())
 
 	for key, version := range earlierVersions {
@@ -135,12 +81,7 @@ func TestProgramsWithoutBallotsAreRefusedAfterTheUpgrade(t *testing.T) {
 		output, err := command.CombinedOutput()
 		return string(output), err
 	}
-	// This gives the workstation cookies, with which it needs no further handshake.
 	workstation := []string{"--timeout", "2s", "--config", filepath.Join(root, "bundles", "ward", "client.toml")}
-	if output, err := runPrevious(append([]string{"put", "before"}, workstation[2:]...)...); err != nil {
-		t.Fatalf("put before the upgrade: %v\n%s", err, output)
-	}
-	f.waitForStatus()
 	f.finishUpgrade()
 
 	server := f.Servers[0]
@@ -151,8 +92,8 @@ func TestProgramsWithoutBallotsAreRefusedAfterTheUpgrade(t *testing.T) {
 		arguments     []string
 		expectedError string
 	}{
-		{append([]string{"get", "gateway"}, workstation...), "wrong map"},
-		{append([]string{"put", "gateway"}, workstation...), "wrong map"},
+		{append([]string{"get", "gateway"}, workstation...), "unavailable"},
+		{append([]string{"put", "gateway"}, workstation...), "unavailable"},
 		{[]string{"server", "--config", server.ConfigPath}, "metadata format version is 3"},
 	} {
 		if output, err := runPrevious(test.arguments...); err == nil || !strings.Contains(output, test.expectedError) {
@@ -186,4 +127,33 @@ func TestReleasedRequestIsNotRepeatedInBallots(t *testing.T) {
 		}
 	}
 	f.requireExpectedValues(f.ClientConfigPath())
+}
+
+// waitForStatus waits until "maskstore status" with the given flags exits with 0.
+func (f *fixture) waitForStatus(flags ...string) {
+	f.t.Helper()
+	f.waitForStatusOf(clustertest.BuildBinary(f.t, "maskstore"), flags...)
+}
+
+func (f *fixture) waitForStatusOf(binaryPath string, flags ...string) {
+	f.t.Helper()
+	var lastOutput []byte
+	for clock.Sleep(f.ctx, 100*time.Millisecond) {
+		output, err := exec.CommandContext(f.ctx, binaryPath, append([]string{"status", "--config", f.AdminConfigPath()}, flags...)...).CombinedOutput()
+		if err == nil {
+			return
+		}
+		if f.ctx.Err() == nil {
+			lastOutput = output
+		}
+	}
+	f.t.Fatalf("status %q did not exit with 0 before the timeout:\n%s", flags, lastOutput)
+}
+
+func TestUpgradeIsNotFinishedWithoutAWriteQuorum(t *testing.T) {
+	f, _ := unpackRelease(t, fourthRelease)
+	for _, server := range f.Servers[2:] {
+		f.startServer(server)
+	}
+	f.requireRefusal("s1, s2 must first be upgraded", "cluster", "finish-upgrade")
 }

@@ -11,6 +11,7 @@ func TestBlindWriteHidesADeletionOnlyInAClusterOfTheFirstRelease(t *testing.T) {
 	runForEachRelease(t, allReleases, func(t *testing.T, r release) {
 		f, _ := unpackRelease(t, r)
 		requireNoError(t, f.Start(f.ctx))
+		f.finishUpgrade()
 		client := f.openClient(f.ClientConfigPath())
 		defer client.Close()
 		for patient, entries := range map[string]string{"empty": "", "edited": `,"entry":[{"resource":{"id":"x"}}]`} {

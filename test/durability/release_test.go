@@ -25,9 +25,10 @@ var (
 	allReleases = []release{firstRelease, secondRelease, thirdRelease, fourthRelease}
 	// releasesWithClientState have conditional writes and a client's state directory in their archives.
 	releasesWithClientState = allReleases[1:]
-	// compatibleReleases share a revision of the wire protocol with this release.
-	compatibleReleases = allReleases[3:]
 )
+
+// fifthReleaseCommit is release 0.5.0, which has both write protocols.
+const fifthReleaseCommit = "1961f97e"
 
 func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, release)) {
 	t.Parallel()
@@ -38,18 +39,12 @@ func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, r
 
 func (r release) buildBinary(t *testing.T) string { return clustertest.BuildRelease(t, r.commit) }
 
-// startReleasedServers starts the first serverCount servers with binaryPath.
-func (f *fixture) startReleasedServers(binaryPath string, serverCount int) {
-	f.t.Helper()
-	for _, server := range f.Servers[:serverCount] {
-		requireNoError(f.t, server.StartCommand(binaryPath, "server", "--config", server.ConfigPath))
-	}
-}
-
 // startReleasedCluster starts every daemon with binaryPath, and waits until all are ready.
 func (f *fixture) startReleasedCluster(binaryPath string) {
 	f.t.Helper()
-	f.startReleasedServers(binaryPath, len(f.Servers))
+	for _, server := range f.Servers {
+		requireNoError(f.t, server.StartCommand(binaryPath, "server", "--config", server.ConfigPath))
+	}
 	requireNoError(f.t, f.RepairAgents[0].StartCommand(binaryPath, "repair", "--config", f.RepairAgents[0].ConfigPath))
 	requireNoError(f.t, f.Gateway.StartCommand(binaryPath, "gateway", "--config", f.Gateway.ConfigPath))
 	for _, process := range f.ListProcesses() {

@@ -2,10 +2,13 @@ package durability
 
 import (
 	"errors"
-	"maps"
+	"fmt"
+	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,90 +16,146 @@ import (
 	"pickett.example/maskstore/internal/clustertest"
 )
 
-// The steps are those of docs/runbooks/upgrade.md. The gateway and one workstation stay at the previous release.
-func TestRollingUpgradeIsLinearizable(t *testing.T) {
-	runForEachRelease(t, compatibleReleases, testRollingUpgrade)
+// upgradeLoad edits one record through a gateway and commands of an earlier release, and later also with this release.
+type upgradeLoad struct {
+	*fixture
+	history *listHistory
+
+	// gatewayMutex guards the gateway's process, and previousBinary, which the gateway and the commands run.
+	gatewayMutex   sync.Mutex
+	previousBinary string
+
+	workers     sync.WaitGroup
+	workerCount uint64
+	mayStop     atomic.Bool
 }
 
-func testRollingUpgrade(t *testing.T, r release) {
-	previousBinary := r.buildBinary(t)
-	f, root := unpackRelease(t, r)
-	f.startReleasedCluster(previousBinary)
-	f.checkHistory(f.runEditors(previousBinary, func(h *listHistory) {
-		f.waitForStatus()
-		f.waitForHandovers(h)
-		for _, server := range f.Servers { // Each site has one server.
-			f.waitForStatus("--can-stop-site", server.Site)
-			requireNoError(t, server.Stop())
-			f.waitForHandovers(h)
-			requireNoError(t, server.Start())
-			f.waitForStatus()
-			f.waitForHandovers(h)
+// startWorker calls write until the load ends.
+func (l *upgradeLoad) startWorker(release string, write func(random *rand.Rand, entry string) bool) {
+	l.workerCount++
+	name, random := fmt.Sprint(release, l.workerCount), rand.New(rand.NewPCG(1, l.workerCount))
+	l.workers.Go(func() {
+		for attempt := 0; !l.mayStop.Load() && clock.Sleep(l.ctx, time.Duration(random.Int64N(30e6))); attempt++ {
+			if write(random, fmt.Sprint(name, "-", attempt)) {
+				l.history.writeCount.Add(1)
+			}
 		}
-		requireNoError(t, errors.Join(f.RepairAgents[0].Stop(), f.Start(f.ctx)))
-		f.waitForStatus()
-		f.waitForHandovers(h)
-	}))
+	})
+}
 
-	configPath := filepath.Join(root, "bundles", "ward", "client.toml")
-	f.requireValueOrOpenProposal(configPath, root, previousBinary)
-	for key, expected := range f.expected {
-		value, err := exec.CommandContext(f.ctx, previousBinary, "get", "--config", configPath, key).Output()
-		if err != nil || string(value) != string(expected) {
-			t.Errorf("get %s of release %s returned %.40q and error %v, expected %.40q", key, r.name, value, err, expected)
-		}
+func (l *upgradeLoad) startEditor(release string, getEditor func() editor) {
+	l.startWorker(release, func(_ *rand.Rand, entry string) bool { return l.history.editOnce(l.ctx, getEditor(), release, entry) })
+}
+
+func (l *upgradeLoad) getPreviousBinary() string {
+	l.gatewayMutex.Lock()
+	defer l.gatewayMutex.Unlock()
+	return l.previousBinary
+}
+
+// restartGateway interrupts the gateway's writes. The gateway and the commands then run binaryPath.
+func (l *upgradeLoad) restartGateway(binaryPath string) {
+	l.t.Helper()
+	l.gatewayMutex.Lock()
+	defer l.gatewayMutex.Unlock()
+	l.previousBinary = binaryPath
+	requireNoError(l.t, errors.Join(l.Gateway.Kill(), l.Gateway.StartCommand(binaryPath, "gateway", "--config", l.Gateway.ConfigPath)))
+}
+
+func (l *upgradeLoad) startPreviousEditors() {
+	versionPath := filepath.Join(l.t.TempDir(), "version")
+	_, err := commandEditor{l.previousBinary, l.ClientConfigPath(), versionPath}.runCommand(l.ctx, initialValue, "put")
+	token, tokenErr := l.ReadGatewayToken()
+	requireNoError(l.t, errors.Join(err, tokenErr))
+	l.startEditor("previous", func() editor { return commandEditor{l.getPreviousBinary(), l.ClientConfigPath(), versionPath} })
+	for range 4 {
+		l.startEditor("previous", func() editor { return gatewayEditor{l.GatewayURL(), token} })
 	}
-	f.requireReleasedRecords(configPath)
+}
+
+func (l *upgradeLoad) startCurrentEditors() {
+	command := commandEditor{clustertest.BuildBinary(l.t, "maskstore"), l.AdminConfigPath(), filepath.Join(l.t.TempDir(), "version")}
+	l.startEditor("current", func() editor { return command })
+	for seed := range uint64(2) {
+		client := l.openClient(l.ClientConfigPath())
+		l.t.Cleanup(func() { _ = client.Close() })
+		interrupted := &clientEditor{client: client, random: rand.New(rand.NewPCG(2, seed))}
+		l.startEditor("current", func() editor { return interrupted })
+		l.startWorker("current", func(random *rand.Rand, entry string) bool { return l.history.writeOnce(l.ctx, client, random, entry) })
+	}
+}
+
+func (l *upgradeLoad) stopWorkers() {
+	l.mayStop.Store(true)
+	l.workers.Wait()
+}
+
+// upgradeDaemons moves the servers, one site at a time, and then the agent to binaryPath. adminBinary checks each step.
+func (l *upgradeLoad) upgradeDaemons(binaryPath, adminBinary string) {
+	l.t.Helper()
+	for _, server := range l.Servers { // Each site has one server.
+		l.waitForStatusOf(adminBinary, "--can-stop-site", server.Site)
+		requireNoError(l.t, server.Stop())
+		l.waitForWrites(l.history)
+		requireNoError(l.t, server.StartCommand(binaryPath, "server", "--config", server.ConfigPath))
+		l.restartGateway(l.getPreviousBinary())
+		l.waitForStatusOf(adminBinary)
+	}
+	agent := l.RepairAgents[0]
+	requireNoError(l.t, errors.Join(agent.Stop(), agent.StartCommand(binaryPath, "repair", "--config", agent.ConfigPath)))
+	l.waitForStatusOf(adminBinary)
+	l.waitForWrites(l.history)
+}
+
+// The steps are those of docs/runbooks/upgrade.md, from release 0.4.0 through 0.5.0 to this one.
+func TestRollingUpgradeIsLinearizable(t *testing.T) {
+	if testing.Short() {
+		t.Skip("restarts every server twice")
+	}
+	fourthBinary, fifthBinary := fourthRelease.buildBinary(t), clustertest.BuildRelease(t, fifthReleaseCommit)
+	currentBinary := clustertest.BuildBinary(t, "maskstore")
+	f, root := unpackRelease(t, fourthRelease)
+	f.startReleasedCluster(fourthBinary)
+	l := &upgradeLoad{fixture: f, history: &listHistory{handoverCounts: map[string]int{}}, previousBinary: fourthBinary}
+	defer l.stopWorkers()
+	l.startPreviousEditors()
+
+	l.upgradeDaemons(fifthBinary, fifthBinary)
+	l.restartGateway(fifthBinary)
+	f.waitForWrites(l.history)
+	output, err := exec.CommandContext(f.ctx, fifthBinary, "cluster", "finish-upgrade", "--config", f.AdminConfigPath()).CombinedOutput()
+	if err != nil {
+		t.Fatalf("finish-upgrade: %v\n%s", err, output)
+	}
+	f.waitForWrites(l.history)
+
+	l.upgradeDaemons(currentBinary, fifthBinary)
+	l.startCurrentEditors()
+	requireNoError(t, f.Servers[0].Kill())
+	f.requireRefusal("wait 2", "cluster", "delete-registers")
+	f.runCommand("cluster", "delete-registers", "--min-age", "0")
+	for range minHandoverCount {
+		f.waitForHandovers(l.history)
+	}
+	requireNoError(t, f.Servers[0].Start())
+	f.waitForStatus()
+	l.restartGateway(currentBinary)
+	f.waitForHandovers(l.history)
+
+	l.stopWorkers()
+	f.checkHistory(l.history)
+	f.requireValueOrOpenProposal(root)
+	f.requireReleasedRecords(filepath.Join(root, "bundles", "ward", "client.toml"))
 }
 
 // requireValueOrOpenProposal checks the record whose conditional write was interrupted, and removes it from f.expected.
-// An agent completes that write after a minute, so either value is right, but the earlier one must not return.
-func (f *fixture) requireValueOrOpenProposal(configPath, root string, previousBinaries ...string) {
+// An agent of an earlier release may have completed that write before the activation dropped it.
+func (f *fixture) requireValueOrOpenProposal(root string) {
 	f.t.Helper()
 	const key = "proposed"
 	allowed := []string{string(f.expected[key]), string(readFile(f.t, filepath.Join(root, "proposals", key)))}
 	delete(f.expected, key)
-	for _, binaryPath := range append(previousBinaries, clustertest.BuildBinary(f.t, "maskstore")) {
-		value, err := exec.CommandContext(f.ctx, binaryPath, "get", "--config", configPath, key).Output()
-		index := slices.Index(allowed, string(value))
-		if err != nil || index < 0 {
-			f.t.Fatalf("%s get %s returned %.40q and error %v, expected one of %.40q", binaryPath, key, value, err, allowed)
-		}
-		allowed = allowed[index:]
-	}
-}
-
-// waitForStatus waits until "maskstore status" with the given flags exits with 0.
-func (f *fixture) waitForStatus(flags ...string) {
-	f.t.Helper()
-	var lastOutput []byte
-	for clock.Sleep(f.ctx, 100*time.Millisecond) {
-		output, err := f.newCommand(append([]string{"status"}, flags...)...).CombinedOutput()
-		if err == nil {
-			return
-		}
-		if f.ctx.Err() == nil {
-			lastOutput = output
-		}
-	}
-	f.t.Fatalf("status %q did not exit with 0 before the timeout:\n%s", flags, lastOutput)
-}
-
-func (h *listHistory) getHandoverCounts() map[string]int {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return maps.Clone(h.handoverCounts)
-}
-
-// waitForHandovers waits until the clients of each release have replaced one more write of the other release.
-func (f *fixture) waitForHandovers(h *listHistory) {
-	f.t.Helper()
-	initialCounts := h.getHandoverCounts()
-	for _, release := range []string{"previous", "current"} {
-		for h.getHandoverCounts()[release] == initialCounts[release] {
-			if !clock.Sleep(f.ctx, 10*time.Millisecond) {
-				f.t.Fatalf("no client of the %s release replaced a write of the other release before the timeout", release)
-			}
-		}
+	if value, err := f.newCommand("get", key).Output(); err != nil || !slices.Contains(allowed, string(value)) {
+		f.t.Fatalf("get %s returned %.40q and error %v, expected one of %.40q", key, value, err, allowed)
 	}
 }

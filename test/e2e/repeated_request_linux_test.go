@@ -50,21 +50,9 @@ func TestResumedGatewayStartsNoWriteForAClosedConnection(t *testing.T) {
 	cli.requireValue("key", "penicillin")
 }
 
-// runWithEachProtocol runs test on a cluster before and on one after the activation of ballots.
-func runWithEachProtocol(t *testing.T, test func(*testing.T, *devcluster.Cluster)) {
-	t.Parallel()
-	for _, usesBallots := range []bool{false, true} {
-		t.Run(fmt.Sprint("ballots=", usesBallots), func(t *testing.T) {
-			test(t, clustertest.Start(t, devcluster.Options{OmitsBallots: !usesBallots}))
-		})
-	}
-}
-
 func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
-	runWithEachProtocol(t, testRepeatedWriteIsRecognizedByItsRequestID)
-}
-
-func testRepeatedWriteIsRecognizedByItsRequestID(t *testing.T, cluster *devcluster.Cluster) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
 	requireWrite := func(expectedStatus int, method, body, eTag, requestID string) string {
 		t.Helper()
 		response := callGateway(t, cluster, method, "key", body, "If-Match", eTag, "Maskstore-Request-Id", requestID)
@@ -89,7 +77,6 @@ func testRepeatedWriteIsRecognizedByItsRequestID(t *testing.T, cluster *devclust
 	requireWrite(412, http.MethodPut, "2", deleted, "c")
 	requireRecognition()
 
-	// Every fourth chain shares the log of the first.
 	for range 4 {
 		commandLine{t, cluster.ClientConfigPath()}.putValue("key", "blind")
 		blind := callGateway(t, cluster, http.MethodGet, "key", "").eTag
@@ -104,19 +91,15 @@ func testRepeatedWriteIsRecognizedByItsRequestID(t *testing.T, cluster *devclust
 	for range 128 {
 		eTag = requireWrite(204, http.MethodPut, "4", eTag, "e")
 	}
-	if cluster.Map().UsesBallots() {
-		for range 1024 / 128 { // The request table is longer than the log.
-			sendConcurrentPuts(t, cluster, 128)
-		}
+	for range 1024 / 128 { // These fill the request table.
+		sendConcurrentPuts(t, cluster, 128)
 	}
 	requireWrite(504, http.MethodPut, "1", absent, "a")
 }
 
 func TestRequestIDAppliesBesideIfNoneMatch(t *testing.T) {
-	runWithEachProtocol(t, testRequestIDAppliesBesideIfNoneMatch)
-}
-
-func testRequestIDAppliesBesideIfNoneMatch(t *testing.T, cluster *devcluster.Cluster) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
 	requirePut := func(expectedStatus int, eTag string) string {
 		t.Helper()
 		response := callGateway(t, cluster, http.MethodPut, "key", "1", "If-Match", eTag, "If-None-Match", "*", "Maskstore-Request-Id", "a")
@@ -132,10 +115,8 @@ func testRequestIDAppliesBesideIfNoneMatch(t *testing.T, cluster *devcluster.Clu
 }
 
 func TestRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T) {
-	runWithEachProtocol(t, testRepeatedWriteWithoutAnETagTakesEffectOnce)
-}
-
-func testRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T, cluster *devcluster.Cluster) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
 	for key, request := range map[string]struct {
 		method    string
 		condition []string
@@ -156,22 +137,18 @@ func testRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T, cluster *devclu
 			return response.eTag
 		}
 		first := sendCopy()
-		laterETag := `"replaced"`
-		if cluster.Map().UsesBallots() {
-			laterETag = first // The request table has the version of each write.
-		}
 		if second := sendCopy(); first != second {
 			t.Errorf("%s: the repetition has the ETag %s, expected %s", key, second, first)
 		}
-		// A write without an ID begins a chain, and every fourth chain shares the log of the first.
+		// A write without an ID begins a chain.
 		for _, requestID := range []string{"b", "", "", "c", "", "", "d", ""} {
 			if requestID == "" {
 				commandLine{t, cluster.ClientConfigPath()}.putValue(key, "later")
 			} else {
 				requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, key, "later", "Maskstore-Request-Id", requestID)
 			}
-			if eTag := sendCopy(); eTag != laterETag {
-				t.Fatalf("%s: the repetition after a later write has the ETag %s, expected %s", key, eTag, laterETag)
+			if eTag := sendCopy(); eTag != first {
+				t.Fatalf("%s: the repetition after a later write has the ETag %s, expected %s", key, eTag, first)
 			}
 		}
 		commandLine{t, cluster.ClientConfigPath()}.requireValue(key, "later")
@@ -179,10 +156,8 @@ func testRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T, cluster *devclu
 }
 
 func TestNewCreationOfABusyRecordGets412(t *testing.T) {
-	runWithEachProtocol(t, testNewCreationOfABusyRecordGets412)
-}
-
-func testNewCreationOfABusyRecordGets412(t *testing.T, cluster *devcluster.Cluster) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
 	createRecord := func(requestID string) int {
 		return callGateway(t, cluster, http.MethodPut, "key", "first", "If-None-Match", "*", "Maskstore-Request-Id", requestID).status
 	}
@@ -199,9 +174,9 @@ func testNewCreationOfABusyRecordGets412(t *testing.T, cluster *devcluster.Clust
 	}
 }
 
-func TestRepeatedPatchAppliesOnce(t *testing.T) { runWithEachProtocol(t, testRepeatedPatchAppliesOnce) }
-
-func testRepeatedPatchAppliesOnce(t *testing.T, cluster *devcluster.Cluster) {
+func TestRepeatedPatchAppliesOnce(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
 	const order = `[{"op":"add","path":"/orders/-","value":"warfarin"},{"op":"replace","path":"/status","value":"active"}]`
 	sendPatch := func(patch, requestID string) {
 		t.Helper()

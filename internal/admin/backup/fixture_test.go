@@ -49,10 +49,6 @@ func startCluster(t *testing.T, faults int) *testCluster {
 	return newTestCluster(t, bulktest.StartCluster(t, faults))
 }
 
-func startClusterWithoutBallots(t *testing.T, faults int) *testCluster {
-	return newTestCluster(t, bulktest.StartClusterWithoutBallots(t, faults))
-}
-
 func newNamedCluster(t *testing.T, clusterID string) *testCluster {
 	return newTestCluster(t, bulktest.NewNamedCluster(t, clusterID))
 }

@@ -9,8 +9,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestKeylessDeletionCoversAnOlderBackupOfAnotherCluster(t *testing.T) {
@@ -149,27 +147,11 @@ func TestKeylessDeletionCoversARestoreDuringItsScan(t *testing.T) {
 func TestKeylessDeletionDecidesAnInterruptedFirstWrite(t *testing.T) {
 	t.Parallel()
 	_, _, newer := newKeylessDeletion(t)
-	target := startClusterWithoutBallots(t, 1)
-	target.AbandonProposal(0, "warfarin")
+	target := startCluster(t, 1)
+	target.AbandonProposal(0, "warfarin", 2)
 	target.restoreBackups(RestoreOptions{Overwrite: true}, newer)
 	requireNoError(t, target.AppendEntry(0, "latex"))
 	target.CheckLists("latex")
-}
-
-func TestKeylessDeletionReportsAFirstWriteWithoutAReadableKey(t *testing.T) {
-	t.Parallel()
-	_, older, newer := newKeylessDeletion(t)
-	target := startClusterWithoutBallots(t, 1)
-	id := target.Keyring.GetRecordID(formatKey(0))
-	_, acceptedID := conditional.GetPairIDs(id, wire.Version{})
-	if _, err := conditional.Replace(bulktest.KilledProposer{Cluster: target.Fixture, Record: acceptedID}, id, wire.Version{}, []byte("unsent")); err == nil {
-		t.Fatal("Replace succeeded, expected an unknown outcome")
-	}
-	if _, err := target.Restore(t.Context(), newer, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), id.String()) {
-		t.Errorf("error = %v, expected one that names record %s", err, id)
-	}
-	target.restoreBackups(RestoreOptions{}, older, newer)
-	target.CheckText("")
 }
 
 func TestKeylessDeletionReportsAnUndecryptableRecord(t *testing.T) {

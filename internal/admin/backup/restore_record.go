@@ -12,7 +12,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -42,7 +41,7 @@ func (r *recordRestorer) restoreRecord(ctx context.Context, record bulk.Record, 
 	mayBePending := true
 	for {
 		difference, err := r.attemptRestore(ctx, record, overwrite, mayBePending)
-		if errors.Is(err, conditional.ErrConflict) {
+		if errors.Is(err, records.ErrConflict) {
 			mayBePending = false // the slot of every earlier proposal is decided
 			continue
 		}
@@ -79,8 +78,6 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 			err = r.replaceVersion(ctx, current.Version, restored.AttachToSuccessor(record.Plaintext, current.Version), record.Requests...)
 		}
 	case !mayBePending || result.IsReplaced:
-	case !r.Records.UsesBallots():
-		return r.decideProposal(ctx, current, result.Difference, overwrite)
 	case !r.isDryRun:
 		err = r.fenceVersion(ctx, record.Key, current.Version)
 	}
@@ -88,11 +85,11 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 }
 
 // fenceVersion decides every interrupted write of the record, which no read may show.
-// It returns conditional.ErrConflict if one of them, or any other write, has replaced compared.
+// It returns records.ErrConflict if one of them, or any other write, has replaced compared.
 func (r *recordRestorer) fenceVersion(ctx context.Context, key string, compared wire.Version) error {
 	fenced, err := r.Records.FenceRecord(ctx, key)
 	if err == nil && fenced != compared {
-		return conditional.ErrConflict
+		return records.ErrConflict
 	}
 	return err
 }
@@ -104,25 +101,10 @@ func (r *recordRestorer) newProvenance(record bulk.Record) provenance.Provenance
 	return restored
 }
 
-// decideProposal writes current again if an interrupted write may have proposed its successor, which no read
-// shows. That either excludes the proposed value, or stores it and returns conditional.ErrConflict.
-func (r *recordRestorer) decideProposal(ctx context.Context, current records.Record, difference Difference, overwrite bool) (Difference, error) {
-	isPromised, err := r.Records.IsSlotPromised(ctx, difference.Key, conditional.GetSuccessor(current.Version))
-	switch {
-	case err != nil || !isPromised:
-	case !r.isDryRun:
-		current.Key = difference.Key // a tombstone of settle has none
-		err = r.replaceVersion(ctx, current.Version, r.newCopy(current, current.Value))
-	case difference.Reason == string(bulk.OutcomeIdentical):
-		difference.Reason, difference.IsReplaced = "pending", overwrite
-	}
-	return difference, err
-}
-
 // newCopy returns a successor of current that has value, and does not count as a client's edit. After a recovery it
 // names the source version of current, because the slot of the copy would hide from a later backup that the value is stale.
 func (r *recordRestorer) newCopy(current records.Record, value []byte) envelope.Plaintext {
-	version := conditional.GetSuccessor(current.Version)
+	version := current.Version.NextSlot()
 	next := provenance.Rebind(current.Plaintext, current.Version, current.IsFirstFormat, value, version)
 	if r.followsRecovery() || r.Store != nil && r.Store.Map().Recovery.IsAwaitingRestore() {
 		next.Provenance = provenance.AppendSourceVersion(next.Provenance, version, provenance.GetSourceVersion(current.Plaintext, current.Version))

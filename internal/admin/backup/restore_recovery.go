@@ -11,7 +11,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -35,7 +34,7 @@ func (r *recordRestorer) mayHaveDiverged() bool {
 // isOrderedByBackup reports whether stored is a restored value that yields to exactly the newer backups. Without a position it
 // may be a later --overwrite by release 0.3.0, which kept the older backup's time, unless version is the record's first.
 func isOrderedByBackup(version wire.Version, stored, restored provenance.Provenance) bool {
-	isFirstVersion := bulk.GetSlot(version) == bulk.GetSlot(conditional.GetSuccessor(wire.Version{}))
+	isFirstVersion := bulk.GetSlot(version) == bulk.GetSlot(wire.Version{}.NextSlot())
 	return stored.BackupTime == bulk.PlaceholderBackupTime || stored.BackupTime != 0 &&
 		(stored.CompareBackups(restored) >= 0 || isFirstVersion || stored.BackupPosition.HasSameCluster(restored.BackupPosition))
 }

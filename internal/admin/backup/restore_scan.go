@@ -16,13 +16,11 @@ import (
 type deletionScan struct {
 	deletions keylessDeletions
 	orders    map[string]backupOrder // by key
-	// promisedIDs are the records without a version whose first write has begun, but shows no key.
-	promisedIDs []wire.RecordID
 	// undecryptableIDs has the listed registers of each record whose key is unknown because its value does not decrypt.
 	undecryptableIDs [][]wire.RecordID
 }
 
-// scanForDeletions finds the keys of deletions in the cluster's values, tombstones and proposals of first writes.
+// scanForDeletions finds the keys of deletions in the cluster's values and tombstones.
 func (s *stateRestorer) scanForDeletions(ctx context.Context, deletions keylessDeletions) (deletionScan, error) {
 	scan := deletionScan{deletions: deletions, orders: map[string]backupOrder{}}
 	if len(deletions) == 0 {
@@ -43,21 +41,6 @@ func (s *stateRestorer) scanForDeletions(ctx context.Context, deletions keylessD
 	}
 	options := s.options.Options
 	options.IncludesTombstones = true
-	options.VisitOrphanRegister = func(ctx context.Context, registerID wire.RecordID) error {
-		ctx, cancel := context.WithTimeout(ctx, options.GetTimeout())
-		defer cancel()
-		write, err := s.store.Records.ReadFirstWrite(ctx, registerID)
-		if err != nil || !write.IsPromised {
-			return err
-		}
-		if write.Key != "" {
-			return visitKey(write.Key)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		scan.promisedIDs = append(scan.promisedIDs, write.RecordID)
-		return nil
-	}
 	options.VisitUndecryptableRecord = func(ids []wire.RecordID) {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -65,25 +48,6 @@ func (s *stateRestorer) scanForDeletions(ctx context.Context, deletions keylessD
 	}
 	err := s.store.ScanRecords(ctx, options, func(record envelope.Plaintext) error { return visitKey(record.Key) })
 	return scan, err
-}
-
-// checkPromisedRecords returns an error if one of s.scan.promisedIDs may be a deleted record.
-func (s *stateRestorer) checkPromisedRecords(ctx context.Context) error {
-	if s.options.IsDryRun {
-		return nil // the restore itself would decide those that the backup has
-	}
-	for _, id := range s.scan.promisedIDs {
-		readCtx, cancel := context.WithTimeout(ctx, s.options.GetTimeout())
-		record, err := s.store.Records.ReadByID(readCtx, id)
-		cancel()
-		if err != nil && !errors.Is(err, records.ErrUndecryptable) {
-			return fmt.Errorf("record %s: %w", id, err)
-		}
-		if _, isDeleted := s.scan.deletions.findDeletion(record.Key); isDeleted || record.Version.IsZero() {
-			return fmt.Errorf("%w: record %s has an interrupted write whose key was not readable; repeat that restore or write, and then this restore", ErrUnappliedDeletions, id)
-		}
-	}
-	return nil
 }
 
 // checkUndecryptableRecords returns an error if one of s.scan.undecryptableIDs still does not decrypt, and may be a deleted record.

@@ -94,5 +94,5 @@ func (s *stateRestorer) finishRestore(ctx context.Context) error {
 	if err := s.restorer.guard.FinishRestore(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(s.checkKeylessDeletions(ctx), s.checkPromisedRecords(ctx), s.checkUndecryptableRecords(ctx), s.deletionsErr)
+	return cmp.Or(s.checkKeylessDeletions(ctx), s.checkUndecryptableRecords(ctx), s.deletionsErr)
 }

@@ -21,11 +21,7 @@ type RecordStore interface {
 	RestoreValue(ctx context.Context, base wire.Version, restored records.RestoredValue) (wire.Version, error)
 	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
-	UsesBallots() bool
 	FenceRecord(ctx context.Context, key string) (wire.Version, error)
-	IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error)
-	ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error)
-	ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (records.FirstWrite, error)
 	Close() error
 }
 

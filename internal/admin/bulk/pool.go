@@ -36,8 +36,6 @@ type Options struct {
 
 	RequiresDecryption bool // ScanRecords fails at a record that it cannot decrypt
 	IncludesTombstones bool // ScanRecords also visits the tombstones that have a key
-	// VisitOrphanRegister, if not nil, is called by ScanRecords for each listed register of a record without a version.
-	VisitOrphanRegister func(context.Context, wire.RecordID) error
 	// VisitUndecryptableRecord, if not nil, is called by ScanRecords with the listed registers of each record that it cannot decrypt.
 	VisitUndecryptableRecord func([]wire.RecordID)
 }

@@ -13,7 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/repair/scan"
@@ -32,11 +32,6 @@ func (c *Cluster) visitRecords(ctx context.Context, options Options, visit func(
 				estimate.AddSample(len(record.Value))
 				if err == nil && record.Key != "" && (!record.Deleted || options.IncludesTombstones && !record.IsKeyless) {
 					return visit(record.Plaintext)
-				}
-				for _, id := range ids {
-					if err == nil && record.Key == "" && options.VisitOrphanRegister != nil {
-						err = options.VisitOrphanRegister(ctx, id)
-					}
 				}
 				if errors.Is(err, records.ErrUndecryptable) && !options.RequiresDecryption {
 					if options.VisitUndecryptableRecord != nil {
@@ -82,7 +77,7 @@ func (c *Cluster) ReadRegisters(ctx context.Context, ids []wire.RecordID, timeou
 
 // hasAuxiliaryPair reports whether ids include a pair of auxiliary registers of record.
 func hasAuxiliaryPair(record wire.RecordID, ids []wire.RecordID) bool {
-	related := conditional.ListRelatedIDs(record)
+	related := auxiliary.ListRelatedIDs(record)
 	for pair := range slices.Chunk(related[:], 2) {
 		if slices.Contains(ids, pair[0]) && slices.Contains(ids, pair[1]) {
 			return true

@@ -2,18 +2,15 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -92,9 +89,7 @@ type StateStore struct {
 	*Cluster
 	Options  Options
 	IsDryRun bool // an update changes only its copy of the state
-	// FencedPrefix, unless empty, begins the keys whose open proposals a dry run takes as completed.
-	FencedPrefix string
-	// FencesRecords makes a dry run decide the interrupted writes of each record that it reads. It needs ballots.
+	// FencesRecords makes a dry run decide the interrupted writes of each record that it reads.
 	FencesRecords bool
 }
 
@@ -108,12 +103,6 @@ func ReadState[T any, P StoredState[T]](ctx context.Context, store *StateStore, 
 		}
 	}
 	record, err := store.Records.Read(ctx, key)
-	if err == nil && store.FencedPrefix != "" && strings.HasPrefix(key, store.FencedPrefix) {
-		err = store.VisitOpenProposal(ctx, key, record.Version, func(proposed records.Record) error {
-			record = proposed
-			return nil
-		})
-	}
 	if err == nil {
 		state, encodedBytes, err = DecodeState[T, P](record.Plaintext)
 	}
@@ -146,10 +135,7 @@ func (s *StateStore) UpdateRecord(
 	changeRecord := func(current records.Record) (envelope.Plaintext, error) {
 		next, err := change(current)
 		if err == nil && s.IsDryRun {
-			err = cmp.Or(s.VisitOpenProposal(ctx, key, current.Version, func(proposed records.Record) error {
-				_, err := change(proposed)
-				return err
-			}), ErrUnchanged)
+			err = ErrUnchanged
 		}
 		next.Writer = s.Identity.ID
 		return next, err
@@ -158,16 +144,6 @@ func (s *StateStore) UpdateRecord(
 		return s.Records.Update(ctx, key, changeRecord)
 	})
 	return DescribeRecordError(key, err)
-}
-
-// VisitOpenProposal calls visit with the value, if any, that a conditional write on current would complete before its own.
-// A dry run calls it in place of that write.
-func (c *Cluster) VisitOpenProposal(ctx context.Context, key string, current wire.Version, visit func(records.Record) error) error {
-	proposed, err := c.Records.ReadOpenProposal(ctx, key, current)
-	if err != nil || proposed.Version.IsZero() {
-		return err
-	}
-	return visit(proposed)
 }
 
 // DescribeRecordError adds key to err. It returns nil for ErrUnchanged.

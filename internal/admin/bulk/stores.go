@@ -78,27 +78,9 @@ func (s StorePool) IsSlotUnused(ctx context.Context, key string, slot wire.Versi
 	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotUnused(ctx, key, slot) })
 }
 
-// UsesBallots implements RecordStore.
-func (s StorePool) UsesBallots() bool { return s[0].UsesBallots() }
-
 // FenceRecord implements RecordStore.
 func (s StorePool) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	return RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {
 		return s.selectStore(ctx).FenceRecord(ctx, key)
 	})
-}
-
-// IsSlotPromised implements RecordStore.
-func (s StorePool) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
-	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotPromised(ctx, key, slot) })
-}
-
-// ReadOpenProposal implements RecordStore.
-func (s StorePool) ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error) {
-	return RetryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadOpenProposal(ctx, key, current) })
-}
-
-// ReadFirstWrite implements RecordStore.
-func (s StorePool) ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (records.FirstWrite, error) {
-	return RetryWhile(ctx, register.ErrUnavailable, func() (records.FirstWrite, error) { return s.selectStore(ctx).ReadFirstWrite(ctx, registerID) })
 }

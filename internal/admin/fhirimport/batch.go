@@ -14,7 +14,6 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -188,7 +187,7 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 		replaceCtx, cancel := context.WithDeadline(ctx, expiresAt)
 		_, err := b.Records.Replace(replaceCtx, list.version, *list.result.Record)
 		cancel()
-		if !errors.Is(err, conditional.ErrConflict) && !errors.Is(err, register.ErrUnavailable) {
+		if !errors.Is(err, records.ErrConflict) && !errors.Is(err, register.ErrUnavailable) {
 			return err
 		}
 	}

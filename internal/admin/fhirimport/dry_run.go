@@ -8,13 +8,13 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// This file keeps a dry run exact after an interrupted command. With ballots, no read can predict whether the next write
+// This file keeps a dry run exact after an interrupted command. No read can predict whether the next write
 // completes a value that has reached too few servers. So the dry run decides such a write with an empty ballot.
 
 // findUnfinishedSources sets r.unfinishedSources to the sources whose writes may still take effect. If there are any,
-// it makes r.store fence what it reads. It does nothing unless this is a dry run in a cluster with ballots.
+// it makes r.store fence what it reads. It does nothing unless this is a dry run.
 func (r *importRun) findUnfinishedSources(ctx context.Context) error {
-	if !r.options.IsDryRun || !r.Records.UsesBallots() {
+	if !r.options.IsDryRun {
 		return nil
 	}
 	r.store.FencesRecords = true
@@ -51,14 +51,8 @@ func (b *batch) findIntents(ctx context.Context) error {
 
 // mergeInterruptedWrite repeats a dry run's merge if the list's next write finds another value than current.
 func (b *batch) mergeInterruptedWrite(ctx context.Context, list *listUpdate, current records.Record) error {
-	mergeInto := func(written records.Record) error {
-		err := b.mergeList(ctx, list, written)
-		foreign := merge.ListForeignChanges(b.source.Name, list.Key, current.Plaintext, written.Plaintext)
-		list.result.EntryChanges = append(list.result.EntryChanges, foreign...)
-		return err
-	}
 	if !list.hasIntent {
-		return b.VisitOpenProposal(ctx, list.Key, current.Version, mergeInto)
+		return nil
 	}
 	if fenced, err := b.Records.FenceRecord(ctx, list.Key); err != nil || fenced == current.Version {
 		return err
@@ -67,5 +61,8 @@ func (b *batch) mergeInterruptedWrite(ctx context.Context, list *listUpdate, cur
 	if err != nil {
 		return err
 	}
-	return mergeInto(written)
+	err = b.mergeList(ctx, list, written)
+	foreign := merge.ListForeignChanges(b.source.Name, list.Key, current.Plaintext, written.Plaintext)
+	list.result.EntryChanges = append(list.result.EntryChanges, foreign...)
+	return err
 }

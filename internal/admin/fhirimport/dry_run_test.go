@@ -12,7 +12,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -21,8 +20,6 @@ import (
 type proposingStore struct {
 	*bulktest.MemoryStore
 	isProposed bool // otherwise the killed write has only its promise
-	// usesBallots means that the proposal is on too few servers for any read, and that only the next ballot finds it.
-	usesBallots bool
 
 	proposalMutex       sync.Mutex
 	remainingWriteCount int
@@ -34,14 +31,14 @@ func (s *proposingStore) Replace(ctx context.Context, base wire.Version, plainte
 	s.proposalMutex.Lock()
 	defer s.proposalMutex.Unlock()
 	if s.remainingWriteCount--; s.remainingWriteCount == 0 && s.isProposed {
-		s.proposal, s.proposalBase = records.Record{Version: conditional.GetSuccessor(base), Plaintext: plaintext}, base
+		s.proposal, s.proposalBase = records.Record{Version: base.NextSlot(), Plaintext: plaintext}, base
 	}
 	if s.remainingWriteCount <= 0 {
 		return wire.Version{}, errKilled
 	}
 	if s.proposal.Key == plaintext.Key && s.proposalBase == base {
 		_, err := s.MemoryStore.Replace(ctx, base, s.proposal.Plaintext)
-		return wire.Version{}, errors.Join(err, conditional.ErrConflict)
+		return wire.Version{}, errors.Join(err, records.ErrConflict)
 	}
 	return s.MemoryStore.Replace(ctx, base, plaintext)
 }
@@ -49,17 +46,6 @@ func (s *proposingStore) Replace(ctx context.Context, base wire.Version, plainte
 func (s *proposingStore) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
 	return bulktest.UpdateByReplace(ctx, s, key, change)
 }
-
-func (s *proposingStore) ReadOpenProposal(_ context.Context, key string, current wire.Version) (records.Record, error) {
-	s.proposalMutex.Lock()
-	defer s.proposalMutex.Unlock()
-	if s.usesBallots || s.proposal.Key != key || s.proposalBase != current {
-		return records.Record{}, nil
-	}
-	return s.proposal, nil
-}
-
-func (s *proposingStore) UsesBallots() bool { return s.usesBallots }
 
 func (s *proposingStore) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	s.proposalMutex.Lock()
@@ -95,10 +81,7 @@ func (c *testCluster) checkDryRun(next testImport) {
 	}
 	beforeDryRun := c.readCodes()
 	predictedActions, predictedConflicts := runCommand(true)
-	beforeImport := beforeDryRun
-	if c.Records.UsesBallots() { // the dry run has completed the interrupted write
-		beforeImport = c.readCodes()
-	}
+	beforeImport := c.readCodes() // The dry run has completed the interrupted write.
 	reportedActions, conflicts := runCommand(false)
 	if expected := compareEntries(beforeDryRun, c.readCodes()); !maps.Equal(predictedActions, expected) {
 		c.t.Fatalf("the dry run reported %v, expected %v", predictedActions, expected)
@@ -113,12 +96,12 @@ func (c *testCluster) checkDryRun(next testImport) {
 
 func TestDryRunAfterAKilledImportIsExact(t *testing.T) {
 	t.Parallel()
-	for _, kill := range []struct{ isProposed, usesBallots bool }{{false, false}, {true, false}, {true, true}} {
+	for _, isProposed := range []bool{false, true} {
 		for _, nextLine := range []string{formatAllergy("z", 1, "unrelated"), formatAllergy("a", 0, "latex")} {
 			for writeCount, isKilled := 1, true; isKilled; writeCount++ {
 				c := newMemoryCluster(t)
 				c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")))
-				store := &proposingStore{MemoryStore: c.Memory, isProposed: kill.isProposed, usesBallots: kill.usesBallots}
+				store := &proposingStore{MemoryStore: c.Memory, isProposed: isProposed}
 				store.remainingWriteCount = writeCount
 				killed := c.newImport("north", formatAllergy("b", 0, "egg"), formatAllergy("c", 1, "dust")).markComplete()
 				c.Records, killed.Concurrency = store, 1
@@ -131,18 +114,12 @@ func TestDryRunAfterAKilledImportIsExact(t *testing.T) {
 }
 
 func TestDryRunListsAnotherSourcesPendingWrite(t *testing.T) {
-	for _, usesBallots := range []bool{false, true} {
-		t.Run(fmt.Sprint("ballots=", usesBallots), func(t *testing.T) { checkAnotherSourcesPendingWrite(t, usesBallots) })
-	}
-}
-
-func checkAnotherSourcesPendingWrite(t *testing.T, usesBallots bool) {
 	pendingCount := 0
 	for writeCount, isKilled := 1, true; isKilled; writeCount++ {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "latex")))
 		c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "rubber")))
-		store := &proposingStore{MemoryStore: c.Memory, isProposed: true, usesBallots: usesBallots, remainingWriteCount: writeCount}
+		store := &proposingStore{MemoryStore: c.Memory, isProposed: true, remainingWriteCount: writeCount}
 		c.Records = store
 		_, err := c.undoRun("south-2")
 		isKilled = errors.Is(err, errKilled)

@@ -185,9 +185,6 @@ func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) e
 		}
 		return next, err
 	})
-	if r.state.IsUnfinished && r.options.IsDryRun {
-		r.store.FencedPrefix = formatShardPrefix(r.source.Name)
-	}
 	return cmp.Or(err, refusal)
 }
 

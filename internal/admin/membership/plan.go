@@ -87,8 +87,8 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 	if err := cluster.ValidateServers(target, current.GroupSize); err != nil {
 		return err
 	}
-	if cluster.HasDomains(target) && !current.UsesBallots() {
-		return fmt.Errorf("the inventory has a region or an owner: %w", cluster.ErrUpgradeUnfinished)
+	if !current.UsesBallots() {
+		return cluster.ErrUpgradeUnfinished
 	}
 	if current.GroupSize == 1 && !hasTarget(current, target) {
 		return errors.New("group size is 1, expected at least 2: a new member would have no source to catch up from")

@@ -27,7 +27,8 @@ func newServers(ids ...string) (servers []cluster.Server) {
 }
 
 func newStore(t rapid.TB, servers []cluster.Server) *cluster.Store {
-	clusterMap, err := cluster.SignMap(cluster.Map{ClusterID: "test", Epoch: 1, Faults: 1, GroupSize: 5, PartitionCount: 128, Servers: servers}, testKey)
+	spec := cluster.Map{ClusterID: "test", Epoch: 1, BallotEpoch: 1, Faults: 1, GroupSize: 5, PartitionCount: 128, Servers: servers}
+	clusterMap, err := cluster.SignMap(spec, testKey)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,16 +97,11 @@ Warning: these groups have no spare member. Restart no server during the change:
 }
 
 func TestPlanRemovesRevokedSiteFirst(t *testing.T) {
-	store := newStore(t, newServers("a1", "b1", "c1", "d1", "e1", "f1", "g1"))
-	if _, err := store.PublishRevocations(nil, []revocation.Site{{Site: "site g", IssuedBefore: time.Unix(1, 0)}}, testKey); err != nil {
-		t.Fatal(err)
-	}
-	plan, err := MakePlan(store, newServers("a1", "b1", "c1", "d1", "e1", "h1", "i1"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if removed := plan.Steps[0].Removed; !slices.Equal(removed, newServers("g1")) {
-		t.Errorf("the first step removes %v, expected g1", removed)
+	current := newStore(t, newServers("a1", "b1", "c1", "d1", "e1", "f1", "g1")).Map()
+	revocations := &revocation.List{Sites: []revocation.Site{{Site: "site g", IssuedBefore: time.Unix(1, 0)}}}
+	next := mustPlanStep(t, current, newServers("a1", "b1", "c1", "d1", "e1", "h1", "i1"), revocations)
+	if kept := next.GetPartitionsOf("g1"); len(kept) > 0 {
+		t.Errorf("after the first step, g1 keeps partitions %v, expected none", kept)
 	}
 }
 

@@ -24,9 +24,6 @@ func planStep(current *cluster.Map, target []cluster.Server, revocations *revoca
 	if hasTarget(current, target) {
 		return nil, nil
 	}
-	if !current.UsesBallots() {
-		return planStepBySite(current, target, revocations, failed.unwritable)
-	}
 	previous := updateAddresses(current.Membership(), target)
 	last, err := cluster.SignMap(current.NewSuccessorWith(cluster.Membership{Servers: target}, previous), draftKey)
 	if err != nil || last.CheckChange() == nil {

@@ -125,8 +125,14 @@ func TestPlanShowsNewRegionsAndTheCostOfLosingEach(t *testing.T) {
 	}
 }
 
-func TestRegionsNeedAFinishedUpgrade(t *testing.T) {
-	if _, err := MakePlan(newStore(t, newFleet(10, 10, 0)), newFleet(10, 10, 5)); !errors.Is(err, cluster.ErrUpgradeUnfinished) {
+func TestPlanNeedsAFinishedUpgrade(t *testing.T) {
+	spec := *newStore(t, newFleet(10, 10, 0)).Map()
+	spec.BallotEpoch = 0
+	current, err := cluster.SignMap(spec, testKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := MakePlan(cluster.NewMemoryStore(current), newFleet(10, 10, 5)); !errors.Is(err, cluster.ErrUpgradeUnfinished) {
 		t.Errorf("MakePlan returned %v, expected %v", err, cluster.ErrUpgradeUnfinished)
 	}
 }

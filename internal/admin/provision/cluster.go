@@ -51,8 +51,6 @@ type Spec struct {
 	GroupSize      int // zero means the result of SelectGroupSize
 	PartitionCount int // zero means cluster.DefaultPartitionCount
 
-	// OmitsBallots creates the cluster with the write protocol of release 0.4.0, for tests of that protocol and of the upgrade.
-	OmitsBallots       bool
 	AllowsUnlistedSite bool // for the repair agents; see Issuer
 
 	GatewayListen        string // empty means DefaultGatewayListen
@@ -135,10 +133,6 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 	if err != nil {
 		return nil, err
 	}
-	var ballotEpoch uint64
-	if !spec.OmitsBallots {
-		ballotEpoch = 1
-	}
 	m, err := cluster.SignMap(cluster.Map{
 		ClusterID:      authority.ClusterID(),
 		Faults:         spec.Faults,
@@ -146,7 +140,7 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 		PartitionCount: cmp.Or(spec.PartitionCount, cluster.DefaultPartitionCount),
 		RecordIDCheck:  keyring.RecordIDCheck(),
 		ValueKeyID:     secrets.ActiveValueKey[:],
-		BallotEpoch:    ballotEpoch,
+		BallotEpoch:    1,
 		Servers:        inventory.GetServers(spec.Servers),
 	}, authority.Key())
 	if err != nil {

@@ -31,13 +31,6 @@ type liveCluster struct {
 	workingDirectory string
 }
 
-// startClusterWithoutBallots is for tests of auxiliary registers.
-func startClusterWithoutBallots(t *testing.T) liveCluster {
-	t.Parallel()
-	options := devcluster.Options{Faults: new(1), PartitionCount: 16, OmitsBallots: true}
-	return liveCluster{t, clustertest.Start(t, options), t.TempDir()}
-}
-
 func startCluster(t *testing.T) liveCluster {
 	t.Parallel()
 	return liveCluster{t, clustertest.Start(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}

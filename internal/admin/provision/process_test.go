@@ -234,9 +234,7 @@ func TestServerCertificateCannotWrite(t *testing.T) {
 	c.check(err)
 	store := wire.Request{Kind: wire.KindStore, Record: keyring.GetRecordID("key")}
 	store.Version, store.Value = keyring.Seal(store.Record, 1, 1, envelope.Plaintext{Key: "key", Value: []byte("value")})
-	if c.Map().UsesBallots() {
-		store.Version.RecordBallot.Term = wire.FirstTerm
-	}
+	store.Version.RecordBallot.Term = wire.FirstTerm
 	for _, server := range c.Servers {
 		c.expectReply(c.dialServer(server, c.newHostTLSConfig(files.Host, server)), store, false)
 	}

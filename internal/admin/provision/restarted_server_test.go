@@ -37,7 +37,7 @@ func (c liveCluster) expectRecordsRefused(configPath string) {
 	control := &wire.ControlRequest{Partitions: []uint32{0}, Limit: 1}
 	control.BootID = c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID
 	for _, request := range []wire.Request{
-		{Kind: wire.KindRead}, {Kind: wire.KindFetch}, {Kind: wire.KindCollect}, {Kind: wire.KindList, Control: control}, {Kind: wire.KindActivate, Control: control},
+		{Kind: wire.KindRead}, {Kind: wire.KindFetch}, {Kind: wire.KindList, Control: control}, {Kind: wire.KindActivate, Control: control},
 	} {
 		request.Map = c.Map().ID()
 		if reply, err := c.sendRequest(configPath, 0, request); err == nil && reply.Status == wire.StatusOK {

@@ -144,6 +144,9 @@ type recovery struct {
 // write only if no correct server that takes part holds it.
 func Recover(env remote.Environment, options RecoverOptions) (Summary, error) {
 	r := &recovery{survey: startSurvey(env, options.isRequired), options: options, summary: Summary{FailedIDs: []string{}}}
+	if !r.clusterMap.UsesBallots() {
+		return r.summary, cluster.ErrUpgradeUnfinished
+	}
 	r.firstMap = r.clusterMap
 	r.copySlots = task.NewVariableSemaphore(env, func() int { return min(scan.MaxCopyCountPerTarget, r.values.GetCopyLimit()) })
 	for _, id := range options.IgnoredIDs {
@@ -346,11 +349,6 @@ func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
 	p.earlier, p.isRecovery = &r.firstMap.Recovery, true
 	for cursor, end := r.clusterMap.GetFirstRecordID(group.partition), (wire.RecordID{}); end != verdict.LastRecordID; cursor = scan.GetNextRecordID(end) {
 		if end, err = p.recoverPage(cursor); err != nil {
-			return err
-		}
-	}
-	if !r.clusterMap.UsesBallots() {
-		if err := p.inspectRegisters(); err != nil {
 			return err
 		}
 	}

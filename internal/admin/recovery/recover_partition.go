@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -39,8 +39,6 @@ type recordOutcome struct {
 	ahead    quorum.Set // those of them that may have a dropped version
 	// outranksOthers means that servers list older values in higher ballots, so version needs a new ballot.
 	outranksOthers bool
-	// claims are the highest versions that the servers list, if the verdict is VerdictUndecided.
-	claims []wire.Version
 }
 
 // needsVerdict reports whether this run judges a record or partition that is not active on the members in inactive.
@@ -190,11 +188,6 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) 
 		c, outcome.outranksOthers = p.omitOutrankedVersions(c.withoutSources(), outcome.version)
 	}
 	outcome.verdict = p.judgeVersion(c, outcome.version)
-	if outcome.verdict == VerdictUndecided {
-		for _, entry := range c {
-			outcome.claims = append(outcome.claims, verdict.ListVersions(entry, 1)...)
-		}
-	}
 	return outcome
 }
 
@@ -216,7 +209,7 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 	if err := p.env.Err(); err != nil {
 		return err // The requests above ended early, so the verdict means nothing.
 	}
-	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !conditional.IsAuxiliary(version) {
+	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !auxiliary.IsRegisterVersion(version) {
 		return p.recovery.options.ReportRecord(RecoveredRecord{
 			Record: record, Verdict: outcome.verdict, Version: version, Value: selected.Value,
 			HolderIDs: p.selectIDs(func(index int) bool { return !version.IsZero() && c.lists(index, version) }),
@@ -230,9 +223,6 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 
 // copyToGroup commits selected, or a version that adopts it, and returns the members that hold the result.
 func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, selected remote.Copy) (holders quorum.Set, err error) {
-	if !p.clusterMap.UsesBallots() {
-		return p.storeOnGroup(c, outcome.record, selected)
-	}
 	if !p.isKnownStable(c, selected.Version) || outcome.outranksOthers {
 		rule := p.getSourceRule().ExcludesHigherVersions
 		if outcome.verdict == VerdictMayBeStale {
@@ -249,7 +239,7 @@ func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, select
 func (p *partitionRecovery) addActivations() error {
 	counts, summary := map[Verdict]int{}, &p.recovery.summary
 	for _, outcome := range p.outcomes {
-		if p.needsVerdict(outcome.inactive) && (outcome.verdict == VerdictUndecided || !conditional.IsAuxiliary(outcome.version)) {
+		if p.needsVerdict(outcome.inactive) && (outcome.verdict == VerdictUndecided || !auxiliary.IsRegisterVersion(outcome.version)) {
 			counts[outcome.verdict]++
 		}
 	}

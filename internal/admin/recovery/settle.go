@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -50,6 +50,9 @@ func SettleIDs(env remote.Environment, ids []wire.RecordID, options SettleOption
 	}
 	var suspensions []*suspension
 	first := startSurvey(env, nil)
+	if !first.clusterMap.UsesBallots() {
+		return cluster.ErrUpgradeUnfinished
+	}
 	err := first.runSettlements(sequences, options, func(s *settlement) error {
 		err := s.run()
 		if errors.Is(err, errNeedsSuspension) {
@@ -138,9 +141,6 @@ func (s *settlement) run() error {
 
 // settleRecord returns the record to service.
 func (s *settlement) settleRecord() (wire.Version, error) {
-	if !s.clusterMap.UsesBallots() {
-		return s.settleWithRegisters()
-	}
 	registerIDs, err := s.findUndecidedRegisters()
 	if err != nil {
 		return wire.Version{}, err
@@ -164,7 +164,6 @@ func (s *settlement) settleRecord() (wire.Version, error) {
 func (s *settlement) rewriteRecord(current remote.Copy) (wire.Version, error) {
 	dispute := s.newDispute(nil)
 	dispute.Current = current.Version
-	dispute.IsValueKnown = true
 	dispute.KeepsValue = true
 	if !current.Version.IsZero() {
 		dispute.Candidates = []StoredCandidate{s.newVotedCandidate(s.record, current)}
@@ -215,7 +214,7 @@ func (s *settlement) decideByVote(id wire.RecordID) (remote.Copy, error) {
 		return remote.Copy{}, scan.ErrUndecided
 	}
 	decided := remote.NewCopy(result)
-	needsBallot := s.clusterMap.UsesBallots() && !s.isKnownStable(c, vouched)
+	needsBallot := !s.isKnownStable(c, vouched)
 	// The read may have missed replies that the listings have. A write in flight is left to its writer.
 	if decided.Version.Less(vouched) && (readErr != nil || !needsBallot) {
 		if fetched, isFound := s.fetchCopy(c, id, vouched); isFound {
@@ -245,16 +244,11 @@ func (s *settlement) readFromActiveSources(id wire.RecordID) (register.ReadResul
 }
 
 // storeAndActivate commits decided, and then lets the members that hold it answer for id.
-// With ballots, decided must be stable.
-func (s *settlement) storeAndActivate(id wire.RecordID, decided remote.Copy) (err error) {
+// decided must be stable.
+func (s *settlement) storeAndActivate(id wire.RecordID, decided remote.Copy) error {
 	c := getCopies(s.pages, id)
 	version := decided.Version
-	var holders quorum.Set
-	if s.clusterMap.UsesBallots() {
-		holders = s.installOnGroup(c, id, decided)
-	} else if holders, err = s.storeOnGroup(c, id, decided); err != nil {
-		return err
-	}
+	holders := s.installOnGroup(c, id, decided)
 	failedIDs := s.activate(s.servers[:s.GroupSize], func(member int) *wire.ControlRequest {
 		if !holders.Contains(member) || c[member].State == wire.StateActive || c.mayHaveDroppedVersion(member, version) {
 			return nil

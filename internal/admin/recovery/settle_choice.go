@@ -43,14 +43,11 @@ type Dispute struct {
 	Record wire.RecordID
 	// Candidates has the highest version first, and none below a vouched one.
 	Candidates []StoredCandidate
-	// IsValueKnown means that the record is in service, but that its conditional writes are not. The candidates
-	// are then among its Current version and the values that an interrupted conditional write proposed.
-	IsValueKnown bool
-	Current      wire.Version
 	// HasChanged means that the vouched candidate may have been acknowledged during this run. No other may be chosen.
 	HasChanged bool
 	// KeepsValue means that there is nothing to choose: Choose returns the value of Current, or a deletion if that is zero.
 	KeepsValue bool
+	Current    wire.Version
 	// IsForged means that every candidate is a proven forgery, and that Record may be no record at all.
 	// Choose then only consents to their rejection, and its result is not stored.
 	IsForged  bool
@@ -78,10 +75,8 @@ func (s *settlement) storeChoice(dispute Dispute, version wire.Version) (wire.Ve
 	}
 	version.Digest = sha256.Sum256(stored)
 	choice := remote.Copy{Version: version, Value: stored}
-	if s.clusterMap.UsesBallots() {
-		if choice, err = s.chooseWithNewTable(choice, dispute.Candidates); err != nil {
-			return version, err
-		}
+	if choice, err = s.chooseWithNewTable(choice, dispute.Candidates); err != nil {
+		return version, err
 	}
 	return choice.Version, s.storeAndActivate(s.record, choice)
 }

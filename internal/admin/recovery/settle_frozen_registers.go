@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/scan"
@@ -15,10 +15,10 @@ import (
 
 // listRegisterIDs returns the IDs of the record's auxiliary registers, if the cluster may have any.
 func (s *settlement) listRegisterIDs() []wire.RecordID {
-	if s.clusterMap.UsesBallots() && !s.clusterMap.HasFrozenLogs() {
+	if !s.clusterMap.HasFrozenLogs() {
 		return nil
 	}
-	ids := conditional.ListRelatedIDs(s.record)
+	ids := auxiliary.ListRelatedIDs(s.record)
 	return ids[:]
 }
 
@@ -41,8 +41,8 @@ func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID, err er
 // so its request table already says that the outcome of every earlier request is unknown.
 func (s *settlement) fenceFrozenRegisters(ids []wire.RecordID, settled wire.Version) error {
 	for _, id := range ids {
-		fence := conditional.NewFence(s.record, id, settled.Counter)
-		chosen, err := s.chooseInNewBallot(id, remote.Copy{Version: fence.Version, Value: fence.Value}, replacesAnyVersion)
+		version, value := auxiliary.NewFence(s.record, id, settled.Counter)
+		chosen, err := s.chooseInNewBallot(id, remote.Copy{Version: version, Value: value}, replacesAnyVersion)
 		if err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func (s *settlement) listLaterSlotHolders() (holderIDs []string) {
 	for _, id := range s.listRegisterIDs() {
 		c := getCopies(s.pages, id)
 		isAhead := func(version wire.Version) bool {
-			return conditional.GetRecordID(id, version) == s.record && conditional.IsAheadOf(version, wire.Version{})
+			return auxiliary.GetRecordID(id, version) == s.record && auxiliary.ProvesRecordWritten(version)
 		}
 		holderIDs = mergeIDs(holderIDs, s.selectIDs(func(index int) bool { return slices.ContainsFunc(verdict.ListVersions(c[index], 1), isAhead) }))
 	}

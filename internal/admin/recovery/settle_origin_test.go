@@ -5,7 +5,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -25,7 +24,7 @@ func TestChoiceHasTheCandidatesOriginUntilAClientWrites(t *testing.T) {
 		candidate                    Candidate
 		expected, expectedAfterWrite provenance.Origin
 	}{
-		"restored":        {candidate: Candidate{plaintext: restored, version: conditional.GetSuccessor(base)}, expected: origin},
+		"restored":        {candidate: Candidate{plaintext: restored, version: base.NextSlot()}, expected: origin},
 		"edited":          {candidate: Candidate{plaintext: edited, version: wire.Version{Counter: 1, Sequence: 3}}},
 		"retracted edit":  {candidate: Candidate{plaintext: restored, version: wire.Version{Counter: 1, Sequence: 4}}},
 		"import of 0.1.0": {Candidate{plaintext: legacy, version: wire.Version{UnixNano: 1}, isFirstFormat: true}, provenance.Origin{IsImported: true}, legacyEdit},
@@ -43,7 +42,7 @@ func TestChoiceHasTheCandidatesOriginUntilAClientWrites(t *testing.T) {
 						}
 					}
 					for _, value := range []string{"nut", "latex", "latex"} {
-						version, choice.plaintext.Value = conditional.GetSuccessor(version), []byte(value)
+						version, choice.plaintext.Value = version.NextSlot(), []byte(value)
 						if actual := getOrigin(choice.plaintext, version); actual != test.expectedAfterWrite {
 							t.Errorf("origin of write %s = %+v, expected %+v", version, actual, test.expectedAfterWrite)
 						}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/scan"
@@ -32,9 +32,9 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 		}
 		version := s.findHighestVouched(c)
 		if !version.IsZero() && !isIdentified {
-			owner, isIdentified = conditional.GetRecordID(id, version), true
+			owner, isIdentified = auxiliary.GetRecordID(id, version), true
 		}
-		if !version.IsZero() && !conditional.IsAuxiliary(version) {
+		if !version.IsZero() && !auxiliary.IsRegisterVersion(version) {
 			fetched, _ := s.fetchCopy(c, id, version)
 			if isNamed, _ := s.checkKey(id, StoredCandidate{Version: version, Value: fetched.Value}); isNamed {
 				return id, true
@@ -55,7 +55,7 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 
 // checkKey reports whether a candidate of id has a key with that ID, or else is a proven forgery. It may be neither.
 func (s *settlement) checkKey(id wire.RecordID, candidate StoredCandidate) (isNamed, isForged bool) {
-	if candidate.Value == nil || candidate.Version.ETag().IsZero() || conditional.IsAuxiliary(candidate.Version) {
+	if candidate.Value == nil || candidate.Version.ETag().IsZero() || auxiliary.IsRegisterVersion(candidate.Version) {
 		return false, false
 	}
 	if s.options.NamesRecord == nil {

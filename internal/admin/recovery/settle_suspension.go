@@ -26,7 +26,7 @@ type suspension struct {
 	generation uint64
 	// wasInterrupted means that an earlier run had suspended the record, so silent members may hold its choice.
 	wasInterrupted bool
-	hasWritten     bool // this run has sent a chain fence or a choice
+	hasWritten     bool // this run has sent a choice
 	isSettled      bool
 	version        wire.Version // of the record, if isSettled
 }
@@ -117,13 +117,13 @@ func (s *settlement) runSuspended() (err error) {
 	return err
 }
 
-// requireSuspension precedes the write of version, or of a chain fence for it. A run without a valid choice suspends nothing.
+// requireSuspension precedes the write of version. A run without a valid choice suspends nothing.
 func (s *settlement) requireSuspension(dispute Dispute, version wire.Version) error {
 	if s.suspension == nil {
 		_, err := s.options.Choose(dispute, wire.Version{})
 		return cmp.Or(err, errNeedsSuspension)
 	}
-	dispute.HasChanged = !dispute.IsValueKnown && s.suspension.vouched.Less(s.findHighestVouched(getCopies(s.pages, s.record)))
+	dispute.HasChanged = !dispute.KeepsValue && s.suspension.vouched.Less(s.findHighestVouched(getCopies(s.pages, s.record)))
 	if _, err := s.options.Choose(dispute, version); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -64,14 +64,11 @@ type Settlement struct {
 	// IsDecided means that the record is in service. Version is then empty if it does not exist.
 	IsDecided bool   `json:"decided"`
 	Version   string `json:"version,omitempty"`
-	// IsValueKnown and IsForged have the meaning that they have in repair.Dispute.
-	IsValueKnown  bool        `json:"value_known,omitempty"`
+	// IsForged has the meaning that it has in Dispute.
 	IsForged      bool        `json:"forged,omitempty"`
 	Candidates    []Candidate `json:"candidates,omitempty"`
 	SilentIDs     []string    `json:"silent_servers,omitempty"`
 	UnreadableIDs []string    `json:"unreadable_servers,omitempty"`
-
-	hasCurrentVersion bool // the record is in service and not absent
 }
 
 // Candidate is a decrypted repair.Candidate. Its writer and time are claims unless IsVouched.
@@ -81,8 +78,6 @@ type Candidate struct {
 	IsVouched    bool     `json:"vouched"`
 	HolderIDs    []string `json:"holders"`
 	CommitterIDs []string `json:"committed_on"`
-	// IsProposal means that the record is readable and has another version: a conditional write only proposed this one.
-	IsProposal bool `json:"proposal,omitempty"`
 	// Problem says why the candidate cannot be chosen.
 	Problem    string `json:"problem,omitempty"`
 	Writer     string `json:"writer,omitempty"`
@@ -170,14 +165,12 @@ func formatVersion(version wire.Version) string {
 }
 
 func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute Dispute) {
-	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged && len(dispute.UnreadableIDs) == 0
-	s.hasCurrentVersion = dispute.IsValueKnown && !dispute.Current.ETag().IsZero()
+	s.IsForged = dispute.IsForged && len(dispute.UnreadableIDs) == 0
 	s.SilentIDs, s.UnreadableIDs, s.Candidates = dispute.SilentIDs, dispute.UnreadableIDs, []Candidate{}
 	for _, found := range dispute.Candidates {
 		candidate := Candidate{
 			ID: getCandidateID(found.Version), Version: found.Version.String(),
 			IsVouched: found.IsVouched, HolderIDs: found.HolderIDs, CommitterIDs: found.CommitterIDs,
-			IsProposal: dispute.IsValueKnown && found.Version != dispute.Current,
 		}
 		found.Version = found.Version.ETag()
 		if plaintext, err := openValue(keyring, dispute.Record, found.Version, found.Value); err != nil {
@@ -195,7 +188,7 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute Dispute) {
 
 // openValue decrypts stored, and verifies that the key inside it belongs to record.
 func openValue(keyring *envelope.Keyring, record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
-	if conditional.IsAuxiliary(version) {
+	if auxiliary.IsRegisterVersion(version) {
 		return envelope.Plaintext{}, errors.New("it is the state of a conditional write, and no value")
 	}
 	if version.IsZero() {
@@ -230,10 +223,6 @@ func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
 	// Several ballots may have stored one value. Encryption binds it to its ETag, so these candidates are equal.
 	chosen = slices.CompactFunc(chosen, func(a, b Candidate) bool { return a.ID == b.ID })
 	switch {
-	case choice.IsDeletion && s.hasCurrentVersion && slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched }):
-		// The last candidate is the current version or, if that is not offered, the vouched proposal.
-		return Candidate{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
-			s.Candidates[len(s.Candidates)-1].ID)
 	case choice.IsDeletion:
 		return Candidate{plaintext: envelope.Plaintext{Key: s.Key, Deleted: true}}, nil
 	case len(choice.CandidateIDs) == 0:

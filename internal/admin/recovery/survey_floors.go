@@ -2,38 +2,19 @@ package recovery
 
 import (
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // This file sets floors without a vote. A command may do that with the lowest term of a map that it signs
 // after it has read the servers' boot IDs, because no server can have lost a promise in that term before.
 
-// SetInitialFloors gives every server its first floors, so that writes continue without a pause when the caller
-// then activates ballots. A server that it misses, or that restarts meanwhile, gets its floors from an agent.
-func SetInitialFloors(env remote.Environment) {
-	s := startSurvey(env, nil)
-	// A server that was restored to an earlier map may have lost promises, so the boot IDs must precede this check.
-	s.ExchangeMaps(s.allServers)
-	if env.Store().Map() != s.clusterMap || s.clusterMap.UsesBallots() {
-		return
-	}
-	partitions := make([]uint32, s.clusterMap.PartitionCount)
-	for index := range partitions {
-		partitions[index] = uint32(index)
-	}
-	s.setLowestFloors(partitions, s)
-}
-
 // skipExistingTerms makes the lowest term of next exceed every term that any server has or has lost.
 func skipExistingTerms(next *cluster.Map) {
-	if next.UsesBallots() {
-		next.Recovery.TermEpoch = next.Epoch
-	}
+	next.Recovery.TermEpoch = next.Epoch
 }
 
 // setFloorsOfNewTerm follows a map that the command has signed with skipExistingTerms, after the survey earlier.
 func (s *survey) setFloorsOfNewTerm(partitions []uint32, earlier *survey) {
-	if earlier.clusterMap.UsesBallots() && s.clusterMap.Recovery.TermEpoch > earlier.clusterMap.Epoch {
+	if s.clusterMap.Recovery.TermEpoch > earlier.clusterMap.Epoch {
 		s.setLowestFloors(partitions, earlier)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/verdict"
 )
@@ -65,7 +65,7 @@ func (g *groupSurvey) mayBeProvisional(version wire.Version) bool {
 		return cluster.GetTermEpoch(version.RecordBallot.Term) > g.earlier.ResumedEpoch
 	}
 	// A listing does not show who wrote a conditional write's version or a chain fence.
-	return version.Sequence >= firstSettledNumber || (version.Sequence > 0 && !conditional.IsAuxiliary(version))
+	return version.Sequence >= firstSettledNumber || (version.Sequence > 0 && !auxiliary.IsRegisterVersion(version))
 }
 
 // mayHaveDroppedVersion reports whether a member is incomplete and has committed more than version.

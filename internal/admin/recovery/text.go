@@ -18,8 +18,6 @@ func (s *Settlement) String() string {
 		return name + " does not exist"
 	case s.IsDecided:
 		return name + " has version " + s.Version
-	case s.IsValueKnown:
-		fmt.Fprintf(&text, "%s is readable, but an interrupted conditional write is undecided.", name)
 	case s.IsForged:
 		fmt.Fprintf(&text, "%s is undecided, and no server holds a genuine version. --delete ends that.", name)
 	case s.Candidates == nil:
@@ -47,9 +45,6 @@ func (c Candidate) formatLines() []string {
 		evidence = "enough holders to prove that a client wrote it"
 	}
 	lines := []string{"Candidate " + c.ID, "version " + c.Version, fmt.Sprintf("held by %s: %s", strings.Join(c.HolderIDs, ", "), evidence)}
-	if c.IsProposal {
-		lines = append(lines, "proposed by a conditional write, which may have succeeded or failed")
-	}
 	if len(c.CommitterIDs) > 0 {
 		lines = append(lines, "reported as acknowledged by "+strings.Join(c.CommitterIDs, ", "))
 	}

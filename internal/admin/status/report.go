@@ -30,7 +30,7 @@ type Report struct {
 	GroupSize          int    `json:"group_size"`
 	WriteQuorum        int    `json:"write_quorum"`
 	MembershipChanging bool   `json:"membership_changing"`
-	// BallotEpoch is the epoch in which the cluster switched to ballots, or 0 while it has the write protocol of 0.4.0.
+	// BallotEpoch is the epoch in which the cluster switched to ballots, or 0 until its upgrade from 0.4.0 is finished.
 	BallotEpoch uint64 `json:"ballot_epoch"`
 	// Forked means that a server has shown another signed map of Epoch, or that reconcile has not finished.
 	Forked bool `json:"forked"`

@@ -30,7 +30,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "\nCluster %s, epoch %d: b=%d, groups of %d, write quorum %d.\n", r.ClusterID, r.Epoch, r.Faults, r.GroupSize, r.WriteQuorum)
 	if r.BallotEpoch == 0 {
-		fmt.Fprintln(table, `Write protocol: that of release 0.4.0, until you run "maskstore cluster finish-upgrade".`)
+		fmt.Fprintln(table, `The cluster refuses all writes until you run "maskstore cluster finish-upgrade".`)
 	} else {
 		fmt.Fprintf(table, "Write protocol: ballots, since epoch %d.\n", r.BallotEpoch)
 	}

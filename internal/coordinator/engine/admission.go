@@ -98,7 +98,6 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 		latest = s.reads[o.Record]
 	}
 	if latest != nil && !latest.isStarted && latest.readOptions.MaxValueBytes == o.Read.MaxValueBytes {
-		latest.readOptions.IsBase = latest.readOptions.IsBase || o.Read.IsBase
 		o.job, latest.operations = latest, append(latest.operations, o)
 		return
 	}

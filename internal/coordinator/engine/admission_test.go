@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"math"
 	"testing"
 	"time"
 
@@ -23,21 +22,23 @@ func requireErrors(t *testing.T, err error, expected ...error) {
 }
 
 func TestEveryOutcomeReleasesTheSlot(t *testing.T) {
-	for _, start := range []func(*fixture, time.Duration) *testOperation{(*fixture).startRead, (*fixture).startWrite} {
+	for startedErr, start := range map[error]func(*fixture, time.Duration) *testOperation{
+		register.ErrUnavailable: (*fixture).startRead, register.ErrOutcomeUnknown: (*fixture).startWrite,
+	} {
 		f := newFixture(t, DefaultLimits)
 		requireEqual(t, "error", f.waitFor(start(f, time.Second)), nil)
 		f.requireReleased()
 		f.alterAllLinks(dropEveryReply)
-		requireErrors(t, f.waitFor(start(f, time.Second)), register.ErrUnavailable, context.DeadlineExceeded)
+		requireErrors(t, f.waitFor(start(f, time.Second)), startedErr, context.DeadlineExceeded)
 		f.requireReleased()
 		canceled := start(f, time.Second)
 		f.Cancel(&canceled.Operation, context.Canceled)
 		f.Cancel(&canceled.Operation, context.Canceled)
-		requireErrors(t, f.waitFor(canceled), register.ErrUnavailable, context.Canceled)
+		requireErrors(t, f.waitFor(canceled), startedErr, context.Canceled)
 		f.requireReleased()
 		stopped := start(f, time.Second)
 		f.Stop()
-		requireErrors(t, f.waitFor(stopped), register.ErrUnavailable, ErrClosed)
+		requireErrors(t, f.waitFor(stopped), startedErr, ErrClosed)
 		requireErrors(t, f.waitFor(start(f, time.Second)), register.ErrUnavailable, ErrClosed)
 		f.requireReleased()
 	}
@@ -47,7 +48,7 @@ func TestCanceledWriteHasAnUnknownOutcomeOnlyIfItSentAStore(t *testing.T) {
 	f := newFixture(t, oneSlot)
 	storing, queued := f.startWrite(time.Second), f.startWrite(time.Second)
 	f.Cancel(&queued.Operation, context.Canceled)
-	f.runFor(27 * time.Millisecond) // The seventh reply to the Query takes 23 ms.
+	f.runFor(4 * time.Millisecond) // The seventh reply takes 23 ms.
 	f.Cancel(&storing.Operation, context.Canceled)
 	requireErrors(t, f.waitFor(queued), register.ErrUnavailable)
 	requireErrors(t, f.waitFor(storing), register.ErrOutcomeUnknown)
@@ -88,26 +89,6 @@ func TestOverloadedClientRefusesWithoutSending(t *testing.T) {
 	}
 	requireEqual(t, "number of requests to the nearest server", requestCount, successCount)
 	f.requireReleased()
-}
-
-func TestWritePrunesWithinItsOriginalDeadline(t *testing.T) {
-	f := newFixture(t, DefaultLimits)
-	f.pendingCount = math.MaxUint16
-	requireEqual(t, "error", f.waitFor(f.startWrite(time.Second)), nil)
-	requireEqual(t, "number of Reads", f.requestCounts[wire.KindRead], len(f.links))
-	requireErrors(t, f.waitFor(f.startWrite(25*time.Millisecond)), register.ErrUnavailable, context.DeadlineExceeded)
-	requireEqual(t, "number of Stores", f.requestCounts[wire.KindStore], len(f.links))
-	f.requireReleased()
-}
-
-func TestWriteAfterTheMaximumCounterFails(t *testing.T) {
-	f := newFixture(t, DefaultLimits)
-	f.alterAllLinks(func(_ *wire.Request, reply *wire.Reply) time.Duration {
-		reply.Counter = math.MaxUint64
-		return 0
-	})
-	requireErrors(t, f.waitFor(f.startWrite(time.Second)), register.ErrUnavailable, errCounterExhausted)
-	requireEqual(t, "number of Stores", f.requestCounts[wire.KindStore], 0)
 }
 
 func TestWithheldSlotsCauseNoRefusal(t *testing.T) {

@@ -44,7 +44,6 @@ type fixture struct {
 
 	value         []byte
 	version       wire.Version
-	pendingCount  uint32 // in replies to Query
 	requestCounts map[wire.Kind]int
 }
 
@@ -149,7 +148,7 @@ func (l *mockLink) Flush() {
 	f := l.fixture
 	for _, request := range l.queued {
 		f.requestCounts[request.Kind]++
-		reply := &wire.Reply{Kind: request.Kind, ID: request.ID, Committed: f.version, PendingCount: f.pendingCount, ValueBytes: uint32(len(f.value))}
+		reply := &wire.Reply{Kind: request.Kind, ID: request.ID, Committed: f.version, ValueBytes: uint32(len(f.value))}
 		if request.ValueChoice == wire.ValueHighest && len(f.value) <= request.GetValueLimit() {
 			reply.ValueVersion, reply.Value = f.version, f.value
 		}
@@ -210,8 +209,8 @@ func (f *fixture) startRead(timeout time.Duration) *testOperation {
 }
 
 func (f *fixture) startWrite(timeout time.Duration) *testOperation {
-	options := &register.WriteOptions{Seal: func(uint64) (wire.Version, []byte) { return wire.Version{Counter: 100}, nil }}
-	return f.startOperation(&testOperation{Operation: Operation{Write: options}}, timeout)
+	options := &register.StoreOptions{Version: wire.Version{Counter: 100}}
+	return f.startOperation(&testOperation{Operation: Operation{Store: options}}, timeout)
 }
 
 func (f *fixture) waitFor(o *testOperation) error {

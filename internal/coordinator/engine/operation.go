@@ -24,10 +24,9 @@ type Operation struct {
 	// may outlast it, so a caller that needs to return on time also calls Cancel.
 	Deadline time.Duration
 	Read     register.ReadOptions
-	// At most one of the next three is set, and none in a read.
+	// At most one of the next two is set, and none in a read.
 	Prepare *register.PrepareOptions
 	Store   *register.StoreOptions
-	Write   *register.WriteOptions
 	// TryReserve, unless nil, reports whether the caller has obtained the memory for a value that exceeds
 	// Read.MaxValueBytes. The read then continues instead of returning RequiredValueBytes. It must not block or call the engine.
 	TryReserve func(valueBytes int) bool
@@ -39,7 +38,6 @@ type Operation struct {
 	ReadResult    register.ReadResult
 	PrepareResult register.PrepareResult
 	StoreResult   register.StoreResult
-	WriteResult   register.WriteResult
 	Trace         Trace
 
 	job      *job
@@ -67,7 +65,7 @@ func (o *Operation) fail(err error) {
 	o.OnDone()
 }
 
-func (o *Operation) getWriteStep() writeStep { return writeStep{o.Prepare, o.Store, o.Write} }
+func (o *Operation) getWriteStep() writeStep { return writeStep{o.Prepare, o.Store} }
 
 // isShareable reports whether o is a client's ordinary read, which may share its requests with others.
 func (o *Operation) isShareable() bool {
@@ -75,7 +73,7 @@ func (o *Operation) isShareable() bool {
 }
 
 func isOrdinary(options register.ReadOptions) bool {
-	return options == register.ReadOptions{MaxValueBytes: options.MaxValueBytes, IsBase: options.IsBase}
+	return options == register.ReadOptions{MaxValueBytes: options.MaxValueBytes}
 }
 
 func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %w", register.ErrUnavailable, cause) }

@@ -265,10 +265,8 @@ func TestCopiesOfALargeValueShareASlowLinkWithoutARetry(t *testing.T) {
 	f.alterAllLinks(func(request *wire.Request, _ *wire.Reply) time.Duration {
 		return time.Duration(len(f.links)*len(request.Value)) * time.Second / (128 << 10)
 	})
-	options := &register.WriteOptions{Seal: func(uint64) (wire.Version, []byte) {
-		return wire.Version{Counter: 100}, make([]byte, 256<<10)
-	}}
-	f.startOperation(&testOperation{Operation: Operation{Write: options}}, time.Minute)
+	options := &register.StoreOptions{Version: wire.Version{Counter: 100}, Value: make([]byte, 256<<10)}
+	f.startOperation(&testOperation{Operation: Operation{Store: options}}, time.Minute)
 	f.runFor(17 * time.Second) // The Stores take 18 s.
 	requireEqual(t, "number of Stores", f.requestCounts[wire.KindStore], len(f.links))
 }

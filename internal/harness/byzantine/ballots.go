@@ -77,7 +77,7 @@ func (e *exchange) alterBallotReply(genuine *wire.Reply) {
 		return
 	case isWrite && (reply.Status.HasBody() || reply.Status == wire.StatusNoFloor):
 		e.alterWriteReply(&reply)
-	case e.behavior == FalseOnceCommitted && reply.Status == wire.StatusOK && reply.HasBallots():
+	case e.behavior == FalseOnceCommitted && reply.Status == wire.StatusOK:
 		e.claimOnceCommitted(&reply)
 	}
 	switch {

@@ -118,7 +118,7 @@ func TestEachBehaviorTellsItsLieAboutBallots(t *testing.T) {
 
 // The fixture fails a test whose reply does not decode. A client would name such a liar before its lie had any effect.
 func TestEveryBehaviorSendsWellFormedRepliesAboutBallots(t *testing.T) {
-	for _, behavior := range ListBehaviors(true) {
+	for _, behavior := range ListBehaviors() {
 		t.Run(string(behavior), func(t *testing.T) {
 			f := newBallotFixture(t, behavior)
 			f.call(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: f.genuine.Record, Version: f.genuine.Version})

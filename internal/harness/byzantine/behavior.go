@@ -88,13 +88,8 @@ var Behaviors = []Behavior{
 	FloodDuplicates, FloodUnsolicited, FloodMaps, FloodKeyUpdates,
 }
 
-// ListBehaviors returns the behaviors that have an effect on a cluster with or without ballots, Honest first.
-func ListBehaviors(usesBallots bool) []Behavior {
-	if usesBallots {
-		return slices.Concat(Behaviors, BallotBehaviors)
-	}
-	return Behaviors
-}
+// ListBehaviors returns every behavior, with Honest first.
+func ListBehaviors() []Behavior { return slices.Concat(Behaviors, BallotBehaviors) }
 
 // claimsView reports whether the behavior replaces the replica's versions of a record with one of its own.
 func (b Behavior) claimsView() bool {
@@ -103,8 +98,8 @@ func (b Behavior) claimsView() bool {
 
 // ParseBehavior returns the behavior with the given name.
 func ParseBehavior(name string) (Behavior, error) {
-	if !slices.Contains(ListBehaviors(true), Behavior(name)) {
-		return "", fmt.Errorf("behavior is %q, expected one of %v", name, ListBehaviors(true))
+	if !slices.Contains(ListBehaviors(), Behavior(name)) {
+		return "", fmt.Errorf("behavior is %q, expected one of %v", name, ListBehaviors())
 	}
 	return Behavior(name), nil
 }

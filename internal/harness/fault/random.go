@@ -49,7 +49,7 @@ func (i *Injector) RunRandom(ctx context.Context, spec RandomSpec, end time.Dura
 
 // drawEvent affects the whole site or one of its servers.
 func (i *Injector) drawEvent(randomSpec RandomSpec, random *rand.Rand, site []int, start time.Duration) Event {
-	behaviors := byzantine.ListBehaviors(i.Map.UsesBallots())
+	behaviors := byzantine.ListBehaviors()
 	spec := Spec{
 		Kind:              randomSpec.Kinds[random.IntN(len(randomSpec.Kinds))],
 		Behavior:          string(behaviors[1+random.IntN(len(behaviors)-1)]),

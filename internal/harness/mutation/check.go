@@ -79,7 +79,7 @@ func (m Mutation) findViolation(
 		"run", "./cmd/maskstore-harness", "simulate", "--json", "--max-violations=1",
 		fmt.Sprint("--first-seed=", firstSeed), fmt.Sprint("--seeds=", options.SeedCount-firstSeed),
 		fmt.Sprint("--workers=", options.WorkerCount), fmt.Sprint("--results-only=", options.ChecksOnlyResults),
-		fmt.Sprint("--ballots=", cmp.Or(m.Ballots, simulation.BallotsOff)),
+		fmt.Sprint("--ballots=", cmp.Or(m.Ballots, simulation.BallotsBySeed)),
 	}
 	if m.File == "" {
 		arguments = append(arguments, "--mutation="+m.Name)

@@ -27,7 +27,7 @@ func addMutations(mutations []Mutation) { sourceMutations = append(sourceMutatio
 func List() []Mutation {
 	var mutations []Mutation
 	for _, name := range simulation.Mutations {
-		mutations = append(mutations, Mutation{Name: string(name), Ballots: name.Ballots()})
+		mutations = append(mutations, Mutation{Name: string(name)})
 	}
 	return append(mutations, sourceMutations...)
 }

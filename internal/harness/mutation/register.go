@@ -4,11 +4,6 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "query", File: "internal/protocol/register/write.go",
-			Old: "counter, isDetermined := thresholds.SelectCounter(w.counters)\n\tswitch {\n\tcase !isDetermined || !w.canReachWriteQuorum():",
-			New: "thresholds.Exclusion--\ncounter, isDetermined := thresholds.SelectCounter(w.counters)\nswitch {\ncase !isDetermined:",
-		},
-		{
 			Name: "inspections-are-ignored", File: "internal/protocol/wire/inspection.go",
 			Old: "return r.MissedByNumber != 0 &&", New: "return false &&",
 			Test: "TestWriterWithAStoppedClockCountsNoLostCopy",

@@ -40,11 +40,11 @@ var repairBallotMutations = []Mutation{
 	},
 	{
 		Name: "recover-keeps-terms", File: "admin/recovery/survey_floors.go", Test: "TestRecoverReplacesLostTermsWithoutASuspension",
-		Old: "if next.UsesBallots() {", New: "if false {",
+		Old: "next.Recovery.TermEpoch = next.Epoch", New: "",
 	},
 	{
 		Name: "catch-up-adopts-nothing", File: "repair/agent/catchup_pass.go", Test: "TestCatchUpKeepsAnAcknowledgedEditThatSeveralOldDisksExclude",
-		Old: "} else if rule.RecoveringSources &&", New: "} else if false &&",
+		Old: "if rule.RecoveringSources && slices.", New: "if false && slices.",
 	},
 	{
 		Name: "recover-installs-unstable-version", File: "admin/recovery/recover_partition.go", Test: "TestRecoverAdoptsAnExcludedVersionInANewBallot",

@@ -34,18 +34,14 @@ type Scenario struct {
 
 // Cluster describes the cluster to start. Zero values select the defaults of devcluster.Options.
 type Cluster struct {
-	ServerCount    int   `toml:"servers"`
-	SiteCount      int   `toml:"sites"`
-	RegionCount    int   `toml:"regions"`
-	AgentCount     int   `toml:"agents"`
-	Faults         *int  `toml:"faults"`
-	GroupSize      int   `toml:"group_size"`
-	PartitionCount int   `toml:"partitions"`
-	Ballots        *bool `toml:"ballots"`
+	ServerCount    int  `toml:"servers"`
+	SiteCount      int  `toml:"sites"`
+	RegionCount    int  `toml:"regions"`
+	AgentCount     int  `toml:"agents"`
+	Faults         *int `toml:"faults"`
+	GroupSize      int  `toml:"group_size"`
+	PartitionCount int  `toml:"partitions"`
 }
-
-// UsesBallots reports whether the cluster has ballots from its start, which is the default.
-func (c Cluster) UsesBallots() bool { return c.Ballots == nil || *c.Ballots }
 
 // Clients says which shares of the clients cannot use datagrams.
 type Clients struct {

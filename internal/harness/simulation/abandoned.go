@@ -84,7 +84,7 @@ func (r *run) startRacedRead(reader *host, raced *record) {
 		startRead()
 		return
 	}
-	first := reader.newRead(raced, register.ReadOptions{IsRegular: true, IsBase: true})
+	first := reader.newRead(raced, register.ReadOptions{IsRegular: true})
 	first.onDone = func() { r.scheduleOn(reader, 0, startRead) }
 	first.start(quorum.AckWindow)
 }

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -181,44 +179,6 @@ func TestWriteThatCompletesJustAfterTheMarkIsNotRemoved(t *testing.T) {
 			s.requireNever("the write was removed", func() bool { return s.counts[CountRemovedVersions] > 0 })
 		})
 	}
-}
-
-func TestRemovedWriteReplacesNoConditionalWrite(t *testing.T) {
-	for _, agentCount := range []int{0, 1, 2} {
-		t.Run(fmt.Sprintf("%d agents", agentCount), func(t *testing.T) {
-			s := newConditionalScript(t)
-			v1 := s.writeToAll()
-			abandoned := s.writePartially(s.holders[:2]...)
-			expected := s.newProposer(v1).requireResult(nil)
-			for range agentCount {
-				s.startDefaultAgent()
-			}
-			s.runFor(time.Minute)
-			s.require(countPending(s.record, s.holders...) == 2, "the write was removed within a minute")
-			s.runFor(observationTime)
-			if s.applySettings(); agentCount == 0 {
-				expected = abandoned
-			}
-			s.startLying(imitateNewest, imitateNewest)
-			s.interruptLink(dropMessage, link{to: s.lagging})
-			s.requireRead(expected)
-		})
-	}
-}
-
-func TestAbandonedProposalIsRemovedFromItsAuxiliaryRegister(t *testing.T) {
-	s := newConditionalScript(t)
-	v1 := s.writeToAll()
-	crasher := s.newProposer(v1).runUntilStep(stepAccept)
-	s.interruptLink(dropMessage, link{from: crasher.host, to: slices.Concat(s.lagging, s.holders[2:]), kinds: []wire.Kind{wire.KindStore}})
-	crasher.resume("")
-	s.runFor(time.Second)
-	crasher.host.stop()
-	accepted := crasher.progress.record
-	s.require(countPending(accepted, s.holders...) == 2, "the proposal is not pending on two servers")
-	s.startRemovingAgent()
-	s.waitUntilNoneIsPending(accepted)
-	s.requireRead(s.newProposer(v1).requireResult(nil))
 }
 
 func TestVersionOfAnUndecidedRecordIsNotRemoved(t *testing.T) {

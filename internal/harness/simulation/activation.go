@@ -4,22 +4,25 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/upgrade"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // Ballots selects when the cluster of a run activates ballots.
 type Ballots string
 
-// The empty value is BallotsOff.
+// The empty value is BallotsBySeed.
 const (
-	BallotsOff          Ballots = "off"
-	BallotsFromStart    Ballots = "from-start"
+	BallotsFromStart Ballots = "from-start"
+	// BallotsDuringFaults starts with the map and the data of release 0.4.0.
 	BallotsDuringFaults Ballots = "during-faults"
 	// BallotsBySeed is BallotsDuringFaults in one of activationSeedInterval seeds, and otherwise BallotsFromStart.
 	BallotsBySeed Ballots = "by-seed"
 )
 
 // BallotModes lists every value of Ballots.
-var BallotModes = []Ballots{BallotsOff, BallotsFromStart, BallotsDuringFaults, BallotsBySeed}
+var BallotModes = []Ballots{BallotsFromStart, BallotsDuringFaults, BallotsBySeed}
 
 // activationSeedInterval shares no factor with the other intervals of seeds.
 const activationSeedInterval = 7
@@ -32,9 +35,7 @@ const CountRegisterDeletions = "ballots: deletions of the registers during fault
 
 func (b Ballots) resolveForSeed(seed uint64) Ballots {
 	switch {
-	case b == "":
-		return BallotsOff
-	case b != BallotsBySeed:
+	case b != "" && b != BallotsBySeed:
 		return b
 	case seed%activationSeedInterval == 0:
 		return BallotsDuringFaults
@@ -43,20 +44,48 @@ func (b Ballots) resolveForSeed(seed uint64) Ballots {
 }
 
 // scheduleActivation activates ballots at a random moment, and in half of the seeds later deletes the
-// auxiliary registers. It skips the commands' check of the cluster's health, and the wait between them.
+// auxiliary registers. It skips the commands' check of the servers, and the wait between them.
 func (r *run) scheduleActivation() {
-	r.scheduleFault(r.drawUniformDuration(r.duration*3/4), func() {
-		r.startCommand(func(admin *host) error {
-			isNew, err := upgrade.ActivateBallots(admin, signingKey, time.Time{})
-			if isNew {
-				r.counts[CountBallotActivations]++
-			}
-			if isNew && r.drawBool(0.5) {
-				r.scheduleFault(r.drawDuration(time.Millisecond, r.duration/2), r.deleteRegisters)
-			}
-			return err
-		})
+	r.schedule(r.drawUniformDuration(r.duration*3/4), func() {
+		r.startCommand((*host).finishUpgrade)
+		if r.drawBool(0.5) {
+			r.scheduleFault(r.drawDuration(time.Millisecond, r.duration/2), r.deleteRegisters)
+		}
 	})
+}
+
+// finishUpgrade also precedes each command that needs ballots, as that command's error would advise.
+func (h *host) finishUpgrade() error {
+	if h.store.Map().UsesBallots() {
+		return nil
+	}
+	isNew, err := upgrade.ActivateBallots(h, signingKey, time.Time{})
+	if isNew {
+		h.sim.counts[CountBallotActivations]++
+	}
+	return err
+}
+
+// startEarlierWrites leaves versions of earlier releases, complete or not: blind writes, the
+// imports with counter 0 of release 0.1.0, and auxiliary registers.
+func (r *run) startEarlierWrites(written *record) {
+	writer := r.addClient()
+	startStore := func(target *record, version wire.Version, value []byte) {
+		e := writer.newStore(target, register.StoreOptions{Version: version, Value: value})
+		e.crashAfter = 1 + r.random.IntN(2*r.thresholds.GroupSize)
+		e.start(time.Second)
+	}
+	for range r.random.IntN(4) {
+		r.counts[CountEarlierWrites]++
+		version, value := r.createVersion(written, drawElement[uint64](r.random, 0, 1), 0)
+		startStore(written, version, value)
+	}
+	if r.drawBool(0.5) {
+		id := auxiliary.GetLogID(written.id, r.random.Uint64())
+		version, value := auxiliary.NewFence(written.id, id, 1)
+		r.addGivenVersion(written.getRegister(id), write{version, value})
+		startStore(written.getRegister(id), version, value)
+	}
 }
 
 func (r *run) deleteRegisters() {

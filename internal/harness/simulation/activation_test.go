@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/admin/upgrade"
-	"pickett.example/maskstore/internal/protocol/conditional"
-	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -22,34 +22,51 @@ func (s *script) activateBallots() {
 	s.startDefaultAgent()
 }
 
-func TestPlainWriteSucceedsAcrossTheActivation(t *testing.T) {
-	for _, holderCount := range []int{0, 3, 7} {
+// newUpgradeScript has a record that release 0.4.0 has written, and a later write of that release on holderCount members.
+func newUpgradeScript(t *testing.T, holderCount int) (s *script, stable, interrupted wire.Version) {
+	s = newWriteScript(t, BallotsDuringFaults)
+	stable = s.storeVersion(s.record, s.prepareWrites(1, 1)[0])
+	s.runFor(2 * maintenancePeriod)
+	return s, stable, s.storeDirectly(s.record, 2, 0, s.servers[:holderCount]...)
+}
+
+func TestClusterServesOnlyReadsUntilTheActivation(t *testing.T) {
+	for _, holderCount := range []int{0, 2, 6, 10} {
 		t.Run(fmt.Sprint(holderCount, " holders"), func(t *testing.T) {
-			s := newWriteScript(t, BallotsDuringFaults)
-			s.writeToAll()
-			stores := s.interruptLink(holdMessage, link{to: s.servers[holderCount:], kinds: []wire.Kind{wire.KindStore}})
-			write := s.startWrite(s.addClient())
-			s.runFor(time.Second)
+			s, expected, interrupted := newUpgradeScript(t, holderCount)
+			if holderCount > s.thresholds.GroupSize-s.thresholds.Exclusion {
+				expected = interrupted
+			}
+			wipeDisks(s.servers[9])
+			s.restartAllServers()
+			s.startDefaultAgent()
+			s.requireRecovery(expected)
+			write, update := s.startWrite(s.addClient()), s.startUpdate(s.addClient())
+			s.requireNever("a write ended", func() bool { return write.isDone || update.isDone })
 			s.activateBallots()
-			s.removeRule(stores)
-			s.requireETag(s.waitForResult(write))
+			s.waitForResult(write)
+			s.waitForResult(update)
 		})
 	}
 }
 
-func TestActivationInterruptsEachStepOfAnOldProposal(t *testing.T) {
-	for _, next := range []step{stepReadRecord, stepPromise, stepReadAccepted, stepAccept, stepReadPromise, stepPublish} {
-		t.Run(string(next), func(t *testing.T) {
-			s := newWriteScript(t, BallotsDuringFaults)
-			base := s.writeToAll()
-			interrupted := s.newProposerAt(base, next)
-			s.activateBallots()
-			edit := s.waitForResult(s.addClient().newConditionalCall(s.record, &base).start(0).progress)
-			interrupted.resume("")
-			s.waitUntil("the old call ends", func() bool { return interrupted.progress.isDone })
-			err := interrupted.progress.err
-			s.require(errors.Is(err, conditional.ErrConflict) || errors.Is(err, register.ErrOutcomeUnknown), "the old call returned %v", err)
-			s.requireETag(edit)
-		})
+func TestRecordThatIsUndecidedBeforeTheActivationIsSettledAfterIt(t *testing.T) {
+	s, stable, _ := newUpgradeScript(t, 2)
+	s.restartWithoutTwoServers(s.record)
+	wipeDisks(s.servers[9])
+	for name, command := range map[string]func(*host) error{
+		"settle": func(admin *host) error {
+			return recovery.SettleIDs(admin, []wire.RecordID{s.record.id}, recovery.SettleOptions{})
+		},
+		"recover": func(admin *host) error {
+			_, err := recovery.Recover(admin, newRecoverOptions(0))
+			return err
+		},
+	} {
+		err := s.waitForCommand(s.startCommand(command))
+		s.require(errors.Is(err, cluster.ErrUpgradeUnfinished), "%s returned %v, expected %v", name, err, cluster.ErrUpgradeUnfinished)
 	}
+	s.activateBallots()
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.requireValue(stable)
 }

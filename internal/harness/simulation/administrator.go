@@ -46,6 +46,9 @@ func (s *simulation) startCommand(run func(admin *host) error) *command {
 
 // runRecover runs the command once. The simulated administrator has no backup.
 func (h *host) runRecover(options recovery.RecoverOptions) (recovery.Summary, error) {
+	if err := h.finishUpgrade(); err != nil {
+		return recovery.Summary{}, err
+	}
 	options.Publish, options.AcceptsDataLoss = membership.NewPublisher(h, signingKey), true
 	for _, id := range options.IgnoredIDs {
 		h.sim.serversByID[id].wasIgnored = true

@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
 )
 
 func (p *pausableCall) requireConflict() {
 	p.script.t.Helper()
-	p.requireResult(conditional.ErrConflict)
+	p.requireResult(errConflict)
 }
 
 // excludeUnstableEdit leaves an edit on three servers. It returns a competing edit

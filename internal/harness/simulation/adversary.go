@@ -65,8 +65,6 @@ func (a *adversary) handleCall(c *call) {
 		reply.Superseded, reply.Map = a.random.IntN(2) == 0, c.host.store.Map().ID()
 	case selected == staySilent:
 		return
-	case kind.IsQueueRequest():
-		reply = a.inventQueueReply(request)
 	case kind == wire.KindTicket:
 		reply.Ticket = a.inventTicketReply(request)
 	case kind == wire.KindReportTerms || kind == wire.KindAdvance || kind == wire.KindSetFloor:

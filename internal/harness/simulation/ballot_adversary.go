@@ -66,7 +66,7 @@ func (a *adversary) distortPromise(reply *wire.Reply) {
 	}
 }
 
-// addBallotLies alters any reply of a liar under a map with ballots.
+// addBallotLies alters any reply of a liar.
 func (a *adversary) addBallotLies(c *call, selected strategy, reply *wire.Reply) {
 	request := c.request
 	reply.HasPage = reply.HasPage && request.Kind == wire.KindQuery
@@ -101,7 +101,7 @@ func (a *adversary) drawTable(r *record, maxBytes int) []byte {
 
 // alterBallot sometimes gives a version a ballot or a table with which no client has written it.
 func (a *adversary) alterBallot(r *record, version wire.Version) wire.Version {
-	if a.sim.ballots == BallotsOff || len(r.writes) == 0 || a.random.IntN(4) > 0 {
+	if len(r.writes) == 0 || a.random.IntN(4) > 0 {
 		return version
 	}
 	latest := r.writes[len(r.writes)-1].version

@@ -70,7 +70,7 @@ func (s *simulation) getGeneration(r *record) uint64 {
 // getBallotHistory returns nil if epoch is before the record's current generation, or if only results are checked.
 func (s *simulation) getBallotHistory(r *record, epoch uint64) *ballotHistory {
 	history, generation := &r.ballots, s.getGeneration(r)
-	if epoch < generation || s.checksOnlyResults || s.ballots == BallotsOff {
+	if epoch < generation || s.checksOnlyResults {
 		return nil
 	}
 	if history.generation != generation {
@@ -243,9 +243,6 @@ func (s *simulation) checkGap(r *record, gap excludedRange, stable wire.Version)
 
 // checkStableVersion takes each version that an operation in epoch has returned or committed.
 func (s *simulation) checkStableVersion(r *record, version wire.Version, epoch uint64) {
-	if s.ballots == BallotsOff {
-		return
-	}
 	r.markEffective(requesttable.TruncateETag(version))
 	for _, entry := range r.decodeTable(version).Entries {
 		r.markEffective(entry.ETag)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -114,7 +113,7 @@ func TestPrepareSeesAVersionThatAwaitsFsync(t *testing.T) {
 		server.scheduleSync()
 	}
 	first.requireResult(nil)
-	second.requireResult(conditional.ErrConflict)
+	second.requireResult(errConflict)
 }
 
 // newProposerAt returns a PutIf by a new client, paused before next.
@@ -156,7 +155,7 @@ func TestPromisesSurviveRestartsAndAMembershipChange(t *testing.T) {
 			interfere(s)
 			s.waitUntil("all servers are active", s.areAllServersActive)
 			earlier.requireResult(nil)
-			later.requireResult(conditional.ErrConflict)
+			later.requireResult(errConflict)
 		})
 	}
 }

@@ -161,14 +161,12 @@ const (
 func (s *simulation) alterGroup(group register.Group, operation register.Operation, options register.ReadOptions) register.Group {
 	kind := getReadKind(options)
 	switch operation.(type) {
-	case *register.Write, *register.Store:
+	case *register.Store:
 		kind = kindWrite
 	case *register.Prepare:
 		kind = kindPrepare
 	default:
-		if group.UsesBallots {
-			group.Sender = checkedSender{group.Sender, s}
-		}
+		group.Sender = checkedSender{group.Sender, s}
 	}
 	if s.planSource != productionPlans {
 		group.Plan = s.drawPlan(kind)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
@@ -29,17 +28,13 @@ func newConditionalScript(t *testing.T) *script {
 	return s
 }
 
-// newProposer returns a PutIf by a new client, paused before its first step. All proposers have
-// the same clock, so of two promises in one round the earlier has the higher ballot.
+// newProposer returns a PutIf by a new client, paused before its first step. All proposers have the same clock.
 func (s *script) newProposer(expected wire.Version) *pausableCall {
 	client := s.addClient()
 	client.clockOffset = time.Hour
 	p := s.addPauses(client.newConditionalCall(s.record, &expected))
 	p.start(0)
-	if s.usesBallots() {
-		return p.runUntilStep(stepPrepare)
-	}
-	return p.runUntilStep(stepReadRecord)
+	return p.runUntilStep(stepPrepare)
 }
 
 // addPauses lets the script advance c.
@@ -69,15 +64,6 @@ func (p *pausableCall) runUntilStep(next step) *pausableCall {
 	return p
 }
 
-// runUntilProposal pauses the call before it first sends its value.
-func (p *pausableCall) runUntilProposal() *pausableCall {
-	p.script.t.Helper()
-	if p.script.usesBallots() {
-		return p.runUntilStep(stepStore)
-	}
-	return p.runUntilStep(stepAccept)
-}
-
 func (p *pausableCall) requireResult(expected error) wire.Version {
 	p.script.t.Helper()
 	p.resume("")
@@ -94,13 +80,6 @@ func (s *script) extendChain(count int) {
 	}
 }
 
-// reusePair completes blind writes until a new chain uses the current chain's auxiliary registers.
-func (s *script) reusePair() {
-	for range 4 {
-		s.write()
-	}
-}
-
 func (s *script) writeTombstone() {
 	s.record.deleteRate = 1
 	s.write()
@@ -108,24 +87,30 @@ func (s *script) writeTombstone() {
 }
 
 // prepareWrites returns count concurrent blind writes in ascending order. Counter 0 makes them imports.
-func (s *script) prepareWrites(counter uint64, count int) (writes []register.WriteOptions) {
+func (s *script) prepareWrites(counter uint64, count int) (writes []register.StoreOptions) {
 	for range count {
 		version, value := s.createVersion(s.record, counter, 0)
 		version = s.placeInSharedBallot(s.record.id, version)
 		s.record.writes[len(s.record.writes)-1].version = version
-		writes = append(writes, register.WriteOptions{Version: version, Value: value})
+		writes = append(writes, register.StoreOptions{Version: version, Value: value})
 	}
-	slices.SortFunc(writes, func(a, b register.WriteOptions) int { return a.Version.Compare(b.Version) })
+	slices.SortFunc(writes, func(a, b register.StoreOptions) int { return a.Version.Compare(b.Version) })
 	return writes
 }
 
-func (s *script) storeVersion(r *record, options register.WriteOptions) wire.Version {
-	s.addGivenVersion(r, options)
-	if s.adminStore.Map().UsesBallots() {
-		store := register.StoreOptions{Version: options.Version, Value: options.Value}
-		return s.waitForResult(s.addClient().newBallotStore(r, store).start(0))
-	}
+func (s *script) storeVersion(r *record, options register.StoreOptions) wire.Version {
+	s.addGivenVersion(r, write{options.Version, options.Value})
 	return s.waitForResult(s.addClient().newStore(r, options).start(0))
+}
+
+// runUntilStored lets the call store its version on every member, and hides the acknowledgements until release is called.
+func (p *pausableCall) runUntilStored() (release func()) {
+	s := p.script
+	p.runUntilStep(stepStore)
+	replies := s.addRule(holdMessage, func(m message) bool { return m.host == p.host && m.reply != nil })
+	p.resume("")
+	s.runFor(time.Second)
+	return func() { s.removeRule(replies) }
 }
 
 func TestProposerLearnsThatAnotherCompletedItsValue(t *testing.T) {
@@ -134,19 +119,19 @@ func TestProposerLearnsThatAnotherCompletedItsValue(t *testing.T) {
 		"one later conditional write":  func(s *script) { s.extendChain(1) },
 		"254 later conditional writes": func(s *script) { s.extendChain(254) },
 		"a blind write":                func(s *script) { s.write(); s.extendChain(1) },
-		"a later chain on the pair":    func(s *script) { s.reusePair(); s.extendChain(1) },
-		"a later chain's promise":      func(s *script) { s.reusePair(); s.newProposer(s.record.floor).runUntilStep(stepAccept) },
 		// The condition holds again, and the value must not be applied twice.
 		"a blind delete": func(s *script) { s.writeTombstone() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newConditionalScript(t)
 			s.writeTombstone()
-			first := s.newProposer(wire.Version{}).runUntilStep(stepReadPromise)
-			s.newProposer(wire.Version{}).requireResult(conditional.ErrConflict)
-			completed := s.record.floor
+			first := s.newProposer(wire.Version{})
+			release := first.runUntilStored()
+			s.newProposer(wire.Version{}).requireResult(errConflict)
+			completed := s.record.floor.ETag()
 			writeMore(s)
 			latest := s.record.floor
+			release()
 			version := first.requireResult(nil)
 			s.require(version == completed, "the first proposer returned %v, expected %v", version, completed)
 			s.requireRead(latest)
@@ -154,35 +139,13 @@ func TestProposerLearnsThatAnotherCompletedItsValue(t *testing.T) {
 	}
 }
 
-func TestDroppedLogEntryGivesAnUnknownOutcome(t *testing.T) {
-	s := newConditionalScript(t)
-	base := s.write()
-	first := s.newProposer(base).runUntilStep(stepReadPromise)
-	s.newProposer(base).requireResult(conditional.ErrConflict)
-	s.extendChain(255)
-	first.requireResult(register.ErrOutcomeUnknown)
-}
-
-func TestUndecidedValueIsNoWinner(t *testing.T) {
-	s := newConditionalScript(t)
-	base := s.write()
-	first, second := s.newProposer(base).runUntilStep(stepAccept), s.newProposer(base).runUntilStep(stepAccept)
-	s.reusePair()
-	later := s.newProposer(s.record.floor).runUntilStep(stepAccept)
-	first.requireResult(nil)
-	second.requireResult(conditional.ErrConflict)
-	s.requireRead(later.requireResult(nil))
-}
-
 func TestSlowProposerCannotDecideASlotAgain(t *testing.T) {
-	for _, pauseStep := range []step{stepPromise, stepReadAccepted, stepAccept} {
-		for _, writeCount := range []int{1, 2} { // the slot's own marker, or a later slot, replaces the decided value
+	for _, pauseStep := range []step{stepPrepare, stepStore} {
+		for _, writeCount := range []int{1, 2} {
 			s := newConditionalScript(t)
-			slow := s.newProposer(s.write())
-			slow.host.clockOffset /= 2 // Its first ballot is the highest of the round.
-			slow.runUntilStep(pauseStep)
+			slow := s.newProposerAt(s.write(), pauseStep)
 			s.extendChain(writeCount)
-			slow.requireResult(conditional.ErrConflict)
+			slow.requireResult(errConflict)
 		}
 	}
 }
@@ -190,59 +153,41 @@ func TestSlowProposerCannotDecideASlotAgain(t *testing.T) {
 func TestLoserCompletesTheDecidedValue(t *testing.T) {
 	s := newConditionalScript(t)
 	base := s.write()
-	winner := s.newProposer(base).runUntilStep(stepPublish)
-	s.runFor(time.Second)
-	s.newProposer(base).requireResult(conditional.ErrConflict)
+	winner := s.newProposer(base)
+	release := winner.runUntilStored()
+	s.newProposer(base).requireResult(errConflict)
 	visible := s.waitForResult(s.startRead(s.addClient()))
+	release()
 	version := winner.requireResult(nil)
-	s.require(visible == version, "a read after the conflict returned %v, expected the winner's %v", visible, version)
+	s.require(visible.ETag() == version, "a read after the conflict returned %v, expected the winner's %v", visible, version)
 }
 
 func TestProposersWithEqualClocksHaveDistinctBallots(t *testing.T) {
 	s := newConditionalScript(t)
 	s.hasFrozenWallClock = true
 	base := s.write()
-	first, second := s.newProposer(base).runUntilStep(stepAccept), s.newProposer(base).runUntilStep(stepAccept)
+	first, second := s.newProposer(base).runUntilStep(stepStore), s.newProposer(base).runUntilStep(stepStore)
 	version := second.requireResult(nil)
-	first.requireResult(conditional.ErrConflict)
+	first.requireResult(errConflict)
 	s.requireRead(version)
-}
-
-func TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor(t *testing.T) {
-	s := newConditionalScript(t)
-	s.hasFrozenWallClock = true // The two blind writes differ only in their digests.
-	blind := s.prepareWrites(1, 2)
-	p := s.newProposer(s.storeVersion(s.record, blind[0])).runUntilStep(stepPromise)
-	s.requireRead(s.storeVersion(s.record, blind[1]))
-	p.requireResult(nil)
-	s.requireRead(blind[1].Version)
 }
 
 func TestCompletedWriteFailsTheCondition(t *testing.T) {
 	s := newConditionalScript(t)
 	outdated, current := s.write(), s.writeToExactQuorum()
-	s.newProposer(outdated).requireResult(conditional.ErrConflict)
-	s.newProposer(wire.Version{}).requireResult(conditional.ErrConflict)
+	s.newProposer(outdated).requireResult(errConflict)
+	s.newProposer(wire.Version{}).requireResult(errConflict)
 	s.newProposer(current).requireResult(nil)
-	s.newProposer(current).requireResult(conditional.ErrConflict)
+	s.newProposer(current).requireResult(errConflict)
 }
 
 func TestZeroExpectedOutlastsACompetingDelete(t *testing.T) {
 	s := newConditionalScript(t)
-	creator := s.newProposer(wire.Version{}).runUntilStep(stepAccept)
+	creator := s.newProposer(wire.Version{}).runUntilStep(stepStore)
 	s.record.deleteRate = 1
 	s.newProposer(wire.Version{}).requireResult(nil)
 	s.record.deleteRate = 0
 	s.requireRead(creator.requireResult(nil))
-}
-
-func TestAbsenceAndImportsShareOneSlot(t *testing.T) {
-	s := newConditionalScript(t)
-	imports := s.prepareWrites(0, 1)
-	creator := s.newProposer(wire.Version{}).runUntilStep(stepPromise)
-	edit := s.newProposer(s.storeVersion(s.record, imports[0])).requireResult(nil)
-	creator.requireResult(conditional.ErrConflict)
-	s.requireRead(edit)
 }
 
 func TestPendingImportDoesNotReplaceAnEdit(t *testing.T) {
@@ -251,20 +196,6 @@ func TestPendingImportDoesNotReplaceAnEdit(t *testing.T) {
 	edit := s.newProposer(s.storeVersion(s.record, imports[0])).requireResult(nil)
 	s.storeVersion(s.record, imports[1])
 	s.requireRead(edit)
-}
-
-func TestFenceClosesEarlierSlotsAndNoLaterOne(t *testing.T) {
-	s := newConditionalScript(t)
-	base := s.write()
-	paused := s.newProposer(base).runUntilStep(stepReadPromise)
-	s.newProposer(base).requireResult(conditional.ErrConflict)
-	s.reusePair()
-	for _, id := range conditional.ListRelatedIDs(s.record.id) {
-		auxiliary := s.record.getRegister(id)
-		auxiliary.highestFence = s.storeVersion(auxiliary, conditional.NewFence(s.record.id, id, s.record.floor.Counter))
-	}
-	paused.requireResult(register.ErrOutcomeUnknown)
-	s.extendChain(2)
 }
 
 // One update takes 12 s, which is thousands of times as long as its promise. With a backoff that
@@ -293,28 +224,5 @@ func TestOutageDoesNotProlongTheBackoff(t *testing.T) {
 	s.runFor(3 * observationTime)
 	s.extendChain(2)
 	s.removeRule(outage)
-	stalled.requireResult(conditional.ErrConflict)
-}
-
-func TestProposersDoNotTakeTurnsInAFinishedSlot(t *testing.T) {
-	s := newConditionalScript(t)
-	base := s.write()
-	var stalled []*pausableCall
-	for range 6 {
-		p := s.newProposer(base)
-		p.host.clockOffset -= time.Duration(len(stalled)) * time.Minute // An earlier clock gives the higher ballot.
-		stalled = append(stalled, p.runUntilStep(stepAccept))
-	}
-	s.runFor(observationTime)
-	s.extendChain(1)
-	s.write()
-	stepCounts := map[step]int{}
-	for _, p := range stalled {
-		p.beforeStep = func(next step, _ *execution) { stepCounts[next]++ }
-		p.resume("")
-	}
-	for _, p := range stalled {
-		p.requireResult(conditional.ErrConflict)
-	}
-	s.require(stepCounts[stepPromise] == 0, "the proposers began %d further ballots, expected none", stepCounts[stepPromise])
+	stalled.requireResult(errConflict)
 }

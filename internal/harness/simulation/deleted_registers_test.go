@@ -6,7 +6,8 @@ import (
 
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/admin/upgrade"
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -48,9 +49,11 @@ func TestDeletionOfARegisterProvesNoFalseCommit(t *testing.T) {
 	s := newScriptWithOptions(t, layout, Options{Ballots: BallotsDuringFaults})
 	s.departing = s.servers[8]
 	id := s.getRelatedID(3)
-	fence := conditional.NewFence(s.record.id, id, 1)
+	version, value := auxiliary.NewFence(s.record.id, id, 1)
 	s.record = s.record.getRegister(id)
-	s.pauseBeforeAuditOfWrite(true, func() wire.Version { return s.storeVersion(s.record, fence) })
+	s.pauseBeforeAuditOfWrite(true, func() wire.Version {
+		return s.storeVersion(s.record, register.StoreOptions{Version: version, Value: value})
+	})
 	s.deleteRegisters()
 	s.removeAllRules()
 	s.runFor(2 * observationTime) // The checker reports any accusation when the reader stops.

@@ -8,7 +8,6 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -134,24 +133,4 @@ func TestAuditAcrossARecoveryWithoutAGenerationAccusesNobody(t *testing.T) {
 	}))
 	s.removeAllRules()
 	s.runFor(observationTime)
-}
-
-func TestProposerStopsWhenARecoveryHasLostItsPromise(t *testing.T) {
-	s := newScript(t)
-	s.hasOldClients = true
-	preempted := s.newProposer(wire.Version{}).runUntilStep(stepReadPromise)
-	s.newProposer(wire.Version{}).runUntilStep(stepAccept)
-	preempted.runUntilStep(stepReadRecord)
-	s.recoverWithoutData()
-	preempted.requireResult(register.ErrOutcomeUnknown)
-	s.extendChain(1)
-}
-
-func TestProposerStopsAtAnAcceptedSlotWithoutAPromise(t *testing.T) {
-	s := newScript(t)
-	s.hasOldClients = true
-	interrupted := s.newProposer(s.write()).runUntilStep(stepAccept)
-	s.recoverWithoutData()
-	interrupted.requireResult(register.ErrOutcomeUnknown)
-	s.newProposer(wire.Version{}).requireResult(register.ErrUnavailable)
 }

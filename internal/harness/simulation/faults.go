@@ -107,9 +107,7 @@ func (r *run) cutLinks() {
 	servers := getServerSet(drawSample(r.random, r.selectServers(func(s *server) bool { return !s.isByzantine }), count)...)
 	hostMask := drawElement(r.random, r.random.Uint64(), ^uint64(0))
 	kind := drawElement(r.random, 0, 0, 0, wire.KindStore, wire.KindCommit, wire.KindExchange, wire.KindActivate)
-	if r.ballots != BallotsOff {
-		kind = drawElement(r.random, kind, kind, kind, wire.KindPrepare, wire.KindAdvance)
-	}
+	kind = drawElement(r.random, kind, kind, kind, wire.KindPrepare, wire.KindAdvance)
 	cutsRequests := r.drawBool(0.7)
 	cutsReplies := !cutsRequests || r.drawBool(0.5)
 	r.tracef("cut hosts %b from servers %b: kind %v, requests %t, replies %t", hostMask, servers, kind, cutsRequests, cutsReplies)

@@ -119,7 +119,7 @@ func (s *script) damagePromiseRegister() {
 	const counter = 1 << 20
 	promise := s.record.getRegister(s.getRelatedID(3))
 	deletion := forgeWrite(promise.id, counter, nil)
-	s.storeVersion(promise, register.WriteOptions{Version: deletion.version, Value: deletion.value})
+	s.storeVersion(promise, register.StoreOptions{Version: deletion.version, Value: deletion.value})
 }
 
 func TestSettleFindsTheRecordBesideADamagedRegister(t *testing.T) {

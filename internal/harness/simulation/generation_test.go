@@ -11,65 +11,19 @@ import (
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // In these scripts a call without a deadline, or a data directory, outlasts a recovery that loses writes.
 
-// loseAcceptedRegister calls decide, and then recovers from a loss that leaves the record's version but not its log.
-func (s *script) loseAcceptedRegister(decide func()) {
-	s.t.Helper()
-	_, accepted := conditional.GetPairIDs(s.record.id, s.record.floor)
-	s.startLying(imitateOldest, imitateOldest)
-	s.addRule(dropMessage, func(m message) bool {
-		return slices.Contains(s.lagging, m.server) && (m.request.Record == accepted || m.request.Kind == wire.KindReceipt)
-	})
-	decide()
-	s.runFor(100 * time.Millisecond)
-	wipeDisks(s.holders...)
-	s.startLying(imitateNewest, imitateNewest)
-	s.removeAllRules()
-	s.requireSuccess(s.startRecover(0))
-	s.require(len(s.record.getRegister(accepted).losses) > 0, "the recovery has kept the log")
-}
-
-func TestPatchPausedAcrossARecoveryAppliesOnce(t *testing.T) {
-	s := newScript(t)
-	s.writeToAll()
-	waiter := s.newWaiter()
-	s.loseAcceptedRegister(func() { s.newLeader().requireResult(nil) })
-	s.replayAnnouncement(waiter)
-	s.requireAlone()
-	waiter.takeTurn(register.ErrOutcomeUnknown)
-	s.require(s.countDecisions(waiter) == 1, "%d writes decided the patch, expected 1", s.countDecisions(waiter))
-
-	later := s.newWaiter()
-	decided := s.newLeader().requireResult(nil)
-	s.requireVersion(later.requireResult(nil), decided)
-}
-
-func TestWriteThatTookEffectReportsNoConflictAfterARecovery(t *testing.T) {
-	s := newScript(t)
-	base := s.writeToAll()
-	paused := s.newProposer(base)
-	s.loseAcceptedRegister(func() {
-		paused.runUntilStep(stepReadPromise)
-		s.newProposer(base).requireResult(conditional.ErrConflict)
-	})
-	s.extendChain(2)
-	paused.requireResult(register.ErrOutcomeUnknown)
-}
-
 func TestConditionalWritePausedAcrossARecoveryReplacesNoLaterEdit(t *testing.T) {
 	for next, expected := range map[step]error{
-		stepPromise: conditional.ErrConflict, stepReadAccepted: conditional.ErrConflict,
-		stepAccept: register.ErrOutcomeUnknown, stepReadPromise: register.ErrOutcomeUnknown, stepPublish: register.ErrOutcomeUnknown,
+		stepPrepare: errConflict, stepStore: register.ErrOutcomeUnknown,
 	} {
 		t.Run(string(next), func(t *testing.T) {
 			s := newScript(t)
-			paused := s.newProposer(s.writeToAll()).runUntilStep(next)
+			paused := s.newProposerAt(s.writeToAll(), next)
 			s.recoverWithoutData()
 			s.extendChain(1)
 			edit := s.record.floor
@@ -207,7 +161,7 @@ func TestRecoveredPartitionRefusesClientsUntilItIsResumed(t *testing.T) {
 	s.require(err != nil, "a restore from before the second recovery ended its suspension")
 	s.requireNever("a client read a record that may be stale", read.hasSucceeded)
 	s.resumePartitions()
-	s.requireVersion(s.waitForResult(read), v1)
+	s.require(s.waitForResult(read).ETag() == v1.ETag(), "the read returned %v, expected %v", read.version, v1)
 }
 
 func TestDiskThatIsAbsentForPartOfARecoveryRevivesNoVersion(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
@@ -181,7 +180,7 @@ func (m *hotRecordModel) measureLatency(e *execution, latencies *[]float64, onDo
 	startedAt := m.now
 	m.runningCount++
 	e.onDone = func() {
-		if e.err != nil && !errors.Is(e.err, conditional.ErrConflict) {
+		if e.err != nil && !errors.Is(e.err, errConflict) {
 			m.t.Errorf("a %s has failed: %v", e.kind, e.err)
 		}
 		m.runningCount--

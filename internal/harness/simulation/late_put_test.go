@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -17,7 +16,7 @@ func (s *script) requireEditSurvives(edit wire.Version) {
 	s.startRemovingAgent()
 	s.waitUntilNoneIsPending(s.record)
 	actual := s.waitForResult(s.startRead(s.addClient()))
-	s.require(actual == edit, "the failed write %v has erased the edit %v", actual, edit)
+	s.require(actual.ETag() == edit, "the failed write %v has erased the edit %v", actual, edit)
 }
 
 func TestAgentDoesNotCompleteAFailedPutOverLaterEdits(t *testing.T) {
@@ -80,40 +79,15 @@ func TestReadWithAShortTimeoutDoesNotWaitForSilentMembers(t *testing.T) {
 	s.waitForResult(s.addClient().newRead(s.record, register.ReadOptions{}).start(500 * time.Millisecond))
 }
 
-func TestEditCompletesAFailedPutThatItCanSee(t *testing.T) {
-	s := newDefaultSizeScript(t)
-	s.writeToAll()
-	failed := s.writePartially(s.servers[6:10]...)
-	update := s.addClient().newConditionalCall(s.record, nil).start(0).progress
-	edit := s.waitForResult(update)
-	s.require(failed.Less(edit), "the edit %v is below the failed write %v, which may still erase it", edit, failed)
-}
-
 func TestDelayedStoresOfAFailedPutEraseNoEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB7", "has erased the edit", func(t *testing.T) {
-		s := newDefaultSizeScript(t)
-		base, writer := s.writeToAll(), s.addClient()
-		delay := s.interruptLink(holdMessage, link{from: writer, kinds: []wire.Kind{wire.KindStore}})
-		s.startWrite(writer)
-		s.runFor(100 * time.Millisecond)
-		writer.stop()
-		edit := s.newProposer(base).requireResult(nil)
-		s.removeRule(delay)
-		s.runFor(time.Second)
-		s.requireEditSurvives(edit)
-	})
-}
-
-func TestEditDoesNotCompleteAFailedPutThatAnEarlierEditHasPassed(t *testing.T) {
 	s := newDefaultSizeScript(t)
-	base := s.writeToAll()
-	failed := s.writePartially(s.servers[:4]...)
-	outage := s.interruptLink(refuseMessage, link{to: s.servers[:2]})
-	s.newProposer(base).requireResult(nil)
+	base, writer := s.writeToAll(), s.addClient()
+	delay := s.interruptLink(holdMessage, link{from: writer, kinds: []wire.Kind{wire.KindStore}})
+	s.startWrite(writer)
+	s.runFor(100 * time.Millisecond)
+	writer.stop()
+	edit := s.newProposer(base).requireResult(nil)
+	s.removeRule(delay)
 	s.runFor(time.Second)
-	s.removeRule(outage)
-	s.answerLast(s.servers[8:10]...)
-	edit := s.waitForResult(s.addClient().newConditionalCall(s.record, nil).start(0).progress)
-	s.require(edit.Less(failed), "the edit %v follows the failed write %v, which has erased the first edit", edit, failed)
 	s.requireEditSurvives(edit)
 }

@@ -36,7 +36,7 @@ type loadScript struct {
 type traffic struct{ packetCount, dialCount, failureCount float64 }
 
 func newLoadScript(t *testing.T, seed uint64, layout topology, recordCount int) *loadScript {
-	return newLoadScriptWithBallots(t, seed, layout, recordCount, Ballots(*scriptBallots))
+	return newLoadScriptWithBallots(t, seed, layout, recordCount, BallotsFromStart)
 }
 
 func newLoadScriptWithBallots(t testing.TB, seed uint64, layout topology, recordCount int, ballots Ballots) *loadScript {

@@ -2,13 +2,11 @@ package simulation
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -21,8 +19,6 @@ type loss struct {
 	at           time.Duration
 	historyClock int64
 	writeCount   int // of the record until then
-	// republishedAt, unless 0, is the historyClock at which a later proposer stored the value again, from a surviving log.
-	republishedAt int64
 }
 
 // precedes reports whether there was a loss, before a ended.
@@ -80,15 +76,8 @@ func (r *record) getSurvivor(version wire.Version) wire.Version {
 
 // listFallbacks returns the versions to which a recovery may have moved the record from current, before a ended.
 func (r *record) listFallbacks(current wire.Version, a *access) (fallbacks []wire.Version) {
-	for _, version := range r.unheldVersions {
-		slot := version
-		slot.Digest = [sha256.Size]byte{}
-		if lost := r.losses[version]; lost != nil && lost.republishedAt != 0 && a.endsAfter(lost.republishedAt) && slot == conditional.GetSuccessor(current) {
-			fallbacks = append(fallbacks, version)
-		}
-	}
 	if !r.losses[current].precedes(a) {
-		return fallbacks
+		return nil
 	}
 	survivor := r.getSurvivor(current)
 	for _, w := range r.writes[:r.losses[current].writeCount] {
@@ -102,9 +91,6 @@ func (r *record) listFallbacks(current wire.Version, a *access) (fallbacks []wir
 // isStoppedByGeneration reports whether err is that of a call that began before the record's latest generation.
 func (c *conditionalCall) isStoppedByGeneration(err error) bool {
 	generation := c.host.store.Map().Recovery.GetGeneration(c.record.id)
-	if c.host.sim.hasOldClients {
-		return generation > 0 // Only scripts have old clients, and they name the errors that they expect.
-	}
 	isStopped := errors.Is(err, register.ErrGenerationChanged) && c.firstEpoch != 0 && c.firstEpoch < generation
 	if isStopped && generation == c.host.store.Map().Recovery.RecoveredEpoch {
 		c.host.sim.counts[CountOutlastedRecoveries]++

@@ -33,14 +33,6 @@ var Mutations = []Mutation{
 	LowerPrepareExclusion, LowerPrepareVouch,
 }
 
-// Ballots returns the mode of the seeds that must catch m.
-func (m Mutation) Ballots() Ballots {
-	if m == LowerPrepareExclusion || m == LowerPrepareVouch {
-		return BallotsFromStart
-	}
-	return BallotsOff
-}
-
 func (m Mutation) alterThresholds(t quorum.Thresholds, kind operationKind) quorum.Thresholds {
 	switch {
 	case m == LowerVouch && kind == kindRead, m == LowerPrepareVouch && kind == kindPrepare:

@@ -57,7 +57,7 @@ func TestLaterRecoveryPrefersNoDroppedVersionToASurvivingWrite(t *testing.T) {
 		restoreSnapshots(s.servers[:3]...)
 		s.removeManifests(s.servers[:3]...)
 		expectedCount := 1
-		if s.usesBallots() && survivorCount >= s.thresholds.Vouch {
+		if survivorCount >= s.thresholds.Vouch {
 			expectedCount = 0 // The surviving write has the higher term.
 		}
 		for range 2 {

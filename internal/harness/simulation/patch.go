@@ -10,20 +10,17 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The counts of the patches.
 const (
-	CountPatchSeeds      = "seeds: with patches"
-	CountPatches         = "operations: patches"
-	CountRefusedPatches  = "operations: refused patches"
-	CountCarriedPatches  = "operations: patches decided by another caller's write"
-	CountMovedPatches    = "operations: patches announced in a second range"
-	CountUnknownPatches  = "operations: patches whose log entry was erased"
-	CountReceiptFailures = "operations: patches whose receipt was lost"
+	CountPatchSeeds     = "seeds: with patches"
+	CountPatches        = "operations: patches"
+	CountRefusedPatches = "operations: refused patches"
+	CountCarriedPatches = "operations: patches decided by another caller's write"
+	CountUnknownPatches = "operations: patches stopped by a generation"
 )
 
 // The refusals of a simulated patch.
@@ -32,26 +29,26 @@ const (
 	refusalFailedTest
 )
 
-// isAnnouncement reads the kind of a message.
-func isAnnouncement(message []byte) bool { return message[0] == 1 || message[0] == 4 }
+// patchResult is the outcome of a Patch. Version is zero if the caller has refused the patch without a write.
+type patchResult struct {
+	Version wire.Version
+	Refusal uint16
+}
 
-// patchCall is one Patch, and its conditional.Codec. The patch is its index in the record's patches.
+// patchCall is one Patch. The patch is its index in the record's patches.
 type patchCall struct {
 	*queuedCall
 	// isRefused is the patch's test, on a hash of everything that the record then contains.
 	isRefused func(state uint64) bool
 
-	bases             []wire.Version // the versions that the call has read
-	calledAt          time.Duration  // in simulated time
-	announcementCount int
-	lastRefusal       uint16 // of the last document to which the caller itself applied the patch
+	lastRefusal uint16 // of the last document to which the caller itself applied the patch
 	// startedAt and endedAt count the history's events. endedAt is 0 unless the call has a result.
 	startedAt, endedAt int64
-	result             conditional.PatchResult
+	result             patchResult
 	isWithoutEffect    bool // the call has returned ErrUnavailable
 }
 
-// batch is the value that one proposal computes, and its conditional.Document.
+// batch is the value that one proposal computes.
 type batch struct {
 	proposer      *patchCall
 	base, version wire.Version
@@ -79,11 +76,9 @@ func (c *patchCall) run() {
 	index := len(r.patches)
 	s.tracef("%s starts patch %d of %v", c.host.name, index, r)
 	r.historyClock++
-	r.patches, c.startedAt, c.calledAt = append(r.patches, c), r.historyClock, s.now
+	r.patches, c.startedAt = append(r.patches, c), r.historyClock
 	patch := binary.BigEndian.AppendUint32(nil, uint32(index))
-	result, err := selectProtocol(c.host,
-		func() (conditional.PatchResult, error) { return conditional.Patch(c, r.id, patch, c) },
-		func() (conditional.PatchResult, error) { return c.runPatch(patch) })
+	result, err := c.runPatch(patch)
 	if c.host.err != nil {
 		return
 	}
@@ -95,9 +90,7 @@ func (c *patchCall) run() {
 		c.result, c.endedAt = result, r.historyClock
 		s.counts[map[bool]string{true: CountPatches, false: CountRefusedPatches}[result.Refusal == 0]]++
 	case isInterruption(err):
-	case errors.Is(err, conditional.ErrReceiptLost) && c.mayMissReceipt():
-		s.counts[CountReceiptFailures]++
-	case c.isStoppedByGeneration(err), errors.Is(err, register.ErrOutcomeUnknown) && c.mayLackLogEntry():
+	case c.isStoppedByGeneration(err):
 		s.counts[CountUnknownPatches]++
 	default:
 		s.reportViolation(ViolationFailure, "patch %d of %v by %s has an unexplained outcome: %v", index, r, c.host.name, err)
@@ -108,46 +101,11 @@ func (c *patchCall) run() {
 	}
 }
 
-// mayLackLogEntry reports whether a fence, or later winners, may have erased a slot that follows one of the call's reads.
-func (c *patchCall) mayLackLogEntry() bool {
-	return slices.ContainsFunc(c.bases, func(base wire.Version) bool {
-		return c.record.hasFenceAbove(conditional.GetSuccessor(base)) || c.record.countWinnersAbove(base) >= maxLoggedWinnerCount/2
-	})
+func (c *patchCall) newBatch(current register.ReadResult) *batch {
+	return &batch{proposer: c, base: current.Version, exists: c.record.existsAt(current.Version), state: xxh3.Hash(current.Value)}
 }
 
-// mayMissReceipt reports whether a correct member that had a receipt may have lost it or not delivered it:
-// it has restarted or left during the call, or it has not answered the call's last Collect.
-func (c *patchCall) mayMissReceipt() bool {
-	s, clusterMap := c.host.sim, c.host.store.Map()
-	return clusterMap.HasChangedServersSince(c.firstEpoch) || slices.ContainsFunc(s.getMembers(clusterMap, c.record.id), func(member *server) bool {
-		keepsQueue := !member.isByzantine && !s.queues.oldServers.Contains(member.index)
-		return keepsQueue && (member.startedAt >= c.calledAt || !c.lastCollect.answered.Contains(member.index))
-	})
-}
-
-// OpenDocument implements conditional.Codec.
-func (c *patchCall) OpenDocument(current register.ReadResult) (conditional.Document, error) {
-	c.bases = append(c.bases, current.Version)
-	return &batch{proposer: c, base: current.Version, exists: c.record.existsAt(current.Version), state: xxh3.Hash(current.Value)}, nil
-}
-
-// CheckWriteGuard implements conditional.Codec.
-func (*patchCall) CheckWriteGuard() error { return nil }
-
-// SealMessage implements conditional.Codec.
-func (c *patchCall) SealMessage(message []byte) ([]byte, error) {
-	if isAnnouncement(message) {
-		c.announcementCount++
-	}
-	c.record.messages = append(c.record.messages, message)
-	return message, nil
-}
-
-// OpenMessage implements conditional.Codec. The liars have the secrets, so every message is authentic.
-func (c *patchCall) OpenMessage(sealed []byte) []byte { return sealed }
-
-// Apply implements conditional.Document.
-func (b *batch) Apply(patch []byte) (refusal uint16) {
+func (b *batch) applyPatch(patch []byte) (refusal uint16) {
 	call, next := b.proposer.record.patches[binary.BigEndian.Uint32(patch)], xxh3.HashSeed(patch, b.state)
 	switch {
 	case !b.exists:
@@ -164,13 +122,7 @@ func (b *batch) Apply(patch []byte) (refusal uint16) {
 	return refusal
 }
 
-// IsRepeatable implements conditional.Document.
-func (b *batch) IsRepeatable(patch []byte) bool {
-	return !b.proposer.isRefused(xxh3.HashSeed(patch, b.state))
-}
-
-// Seal implements conditional.Document.
-func (b *batch) Seal(successor wire.Version) ([]byte, error) {
+func (b *batch) sealValue(successor wire.Version) []byte {
 	r := b.proposer.record
 	value := b.proposer.host.sim.createValue(r, 0)
 	copy(value, "doc")
@@ -180,7 +132,7 @@ func (b *batch) Seal(successor wire.Version) ([]byte, error) {
 	b.version = successor
 	b.version.Digest = sha256.Sum256(value)
 	r.batches = append(r.batches, b)
-	return value, nil
+	return value
 }
 
 // checkPatches requires that each patch has the one effect that its call reported. It adds each batch that took effect
@@ -194,7 +146,7 @@ func (s *simulation) checkPatches(r *record) {
 		}
 		entry := &access{kind: kindConditionalWrite, version: b.version, expected: b.base, endedAt: math.MaxInt64}
 		for index, c := range b.calls {
-			expected := conditional.PatchResult{Version: b.version, Refusal: b.refusals[index]}
+			expected := patchResult{Version: b.version, Refusal: b.refusals[index]}
 			if deciders[c] != nil || c.isWithoutEffect || c.endedAt != 0 && c.result != expected {
 				s.reportViolation(ViolationNotLinearizable, "patch %d of %v has the outcome %+v, but it has another or its call returned %+v and %v",
 					slices.Index(r.patches, c), r, expected, c.result, c.progress.err)
@@ -220,9 +172,6 @@ func (s *simulation) checkPatches(r *record) {
 			s.reportViolation(ViolationNotLinearizable, "patch %d of %v returned %+v, which no write decided", index, r, c.result)
 		case decider != nil && decider.proposer != c:
 			s.counts[CountCarriedPatches]++
-		}
-		if c.announcementCount > 1 {
-			s.counts[CountMovedPatches]++
 		}
 	}
 }

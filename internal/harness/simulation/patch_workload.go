@@ -11,14 +11,10 @@ import (
 const patchSeedInterval = 4
 
 // startPatchClients adds bursts of patches, Updates and blind writes to the run's other operations.
-// The conditional writes among those ignore the queue, as the clients of release 0.2.0 do.
 func (r *run) startPatchClients(w workload) {
 	r.counts[CountPatchSeeds]++
 	r.hasConditionalWrites = true
 	r.queues.hasDivergentClocks = r.drawBool(0.1)
-	if r.drawBool(0.15) {
-		r.queues.oldServers = getServerSet(drawSample(r.random, r.servers, 1+r.random.IntN(len(r.servers)))...)
-	}
 	clients := []*host{r.addClient(), r.addClient(), r.addClient()}
 	r.clients = append(r.clients, clients...)
 	w.pauseRate /= 2
@@ -65,7 +61,6 @@ func (r *run) startPatchBurst(clients []*host, record *record, w workload) {
 		r.addQueueFaults(c, w)
 		r.operations = append(r.operations, c.start(drawTimeout()).progress)
 	})
-	// Four blind writes bring a chain back to the same pair of registers.
 	schedule(drawElement(r.random, 0, 0, 1, 2), spread+w.meanThinkTime, func(client *host) {
 		r.startWriteSequence(drawElement(r.random, 1, 1, 4), func() *execution { return client.newWrite(record, 0).startRecorded(0) })
 	})
@@ -73,7 +68,7 @@ func (r *run) startPatchBurst(clients []*host, record *record, w workload) {
 		r.operations = append(r.operations, client.newRead(record, register.ReadOptions{}).startRecorded(0))
 	})
 	if r.drawBool(0.03) {
-		// These use up the range of a patch whose caller is paused.
+		// These overtake a patch whose caller is paused.
 		const writeCount = 70
 		schedule(1, spread, func(client *host) {
 			r.startWriteSequence(writeCount, func() *execution { return client.newConditionalCall(record, nil).start(0).progress })

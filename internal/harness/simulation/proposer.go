@@ -7,22 +7,13 @@ import (
 	"fmt"
 
 	"pickett.example/maskstore/internal/coordinator/engine"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/proposer"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file runs the production proposer in the seeds that have ballots.
-
-const (
-	kindPrepare     operationKind = "prepare"
-	kindBallotStore operationKind = "store in a ballot"
-
-	stepPrepare step = "prepare a ballot"
-	stepStore   step = "store a version"
-)
+// This file runs the production proposer.
 
 // The counts of the writes in ballots.
 const (
@@ -88,7 +79,7 @@ func (c *proposerCall) Prepare(_ wire.RecordID, options register.PrepareOptions)
 
 // Store implements proposer.Environment.
 func (c *proposerCall) Store(_ wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
-	e, outcome := c.host.newBallotStore(c.record, options), register.ErrUnavailable
+	e, outcome := c.host.newStore(c.record, options), register.ErrUnavailable
 	if err := c.runBallotStep(stepStore, e, func() {
 		outcome = register.ErrOutcomeUnknown
 		c.host.sim.addProposedVersion(c.record, options)
@@ -99,13 +90,13 @@ func (c *proposerCall) Store(_ wire.RecordID, options register.StoreOptions) (re
 	return e.StoreResult, nil
 }
 
-// newBallotStore returns the second round of a write.
-func (h *host) newBallotStore(r *record, options register.StoreOptions) *execution {
-	return &execution{Operation: engine.Operation{Store: &options}, host: h, record: r, kind: kindBallotStore, crashAfter: -1}
+// newStore returns the second round of a write.
+func (h *host) newStore(r *record, options register.StoreOptions) *execution {
+	return &execution{Operation: engine.Operation{Store: &options}, host: h, record: r, kind: kindStore, crashAfter: -1}
 }
 
-// newPlainWrite returns a write whose execution stands for all steps of the proposer.
-func (h *host) newPlainWrite(r *record, valueBytes int) *execution {
+// newWrite returns a write whose execution stands for all steps of the proposer.
+func (h *host) newWrite(r *record, valueBytes int) *execution {
 	c := newProposerCall(h.newConditionalCall(r, nil))
 	c.valueBytes = valueBytes
 	return &execution{host: h, record: r, kind: kindWrite, crashAfter: -1, plainWrite: c}
@@ -130,7 +121,7 @@ func (e *execution) runPlainWrite() {
 	request.TableCapacity = c.host.sim.tableCapacity
 	result, err := proposer.Write(c, request)
 	if c.host.err == nil {
-		e.WriteResult.Version, e.Err = result.ETag, err
+		e.version, e.Err = result.ETag, err
 		e.finish()
 	}
 }
@@ -143,22 +134,8 @@ func (c *proposerCall) cancel(cause error) {
 	}
 }
 
-// selectProtocol calls writeWithoutBallots until the host's map has ballots, and then writeInBallots.
-func selectProtocol[Result any](h *host, writeWithoutBallots, writeInBallots func() (Result, error)) (Result, error) {
-	if !h.store.Map().UsesBallots() {
-		result, err := writeWithoutBallots()
-		if !errors.Is(err, register.ErrProtocolChanged) || !h.sim.adminStore.Map().UsesBallots() {
-			return result, err
-		}
-		if !errors.Is(err, register.ErrUnavailable) {
-			return result, fmt.Errorf("%w: %w", err, errExplained)
-		}
-	}
-	return writeInBallots()
-}
-
 // update runs a PutIf, a DeleteIf or an Update, or one copy of a repeated request.
-func (c *proposerCall) update(change conditional.Change) (wire.Version, error) {
+func (c *proposerCall) update(computeValue change) (wire.Version, error) {
 	request := proposer.Request{Record: c.record.id, NeedsStableBase: c.expected == nil && c.repetition == nil}
 	if c.expected != nil {
 		request.Expected = *c.expected
@@ -169,8 +146,8 @@ func (c *proposerCall) update(change conditional.Change) (wire.Version, error) {
 	}
 	var sealed wire.Version
 	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
-		stored, err := change(current, slot)
-		if errors.Is(err, conditional.ErrConflict) {
+		stored, err := computeValue(current, slot)
+		if errors.Is(err, errConflict) {
 			return proposer.Effect{Outcome: requesttable.Conflict}, nil
 		}
 		sealed = slot
@@ -191,7 +168,7 @@ func (c *proposerCall) update(change conditional.Change) (wire.Version, error) {
 		return c.repetition.replaced, nil
 	}
 	if err == nil && result.Outcome == requesttable.Conflict {
-		return wire.Version{}, conditional.ErrConflict
+		return wire.Version{}, errConflict
 	}
 	return result.ETag, err
 }
@@ -223,7 +200,7 @@ func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, er
 var errExplained = errors.New("explained")
 
 // runPatch applies the patch of c in a ballot.
-func (c *patchCall) runPatch(patch []byte) (conditional.PatchResult, error) {
+func (c *patchCall) runPatch(patch []byte) (patchResult, error) {
 	request := proposer.Request{Record: c.record.id, Patch: patch, Batcher: batcher{c.record, c}}
 	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 		stored, outcomes, err := request.Batcher.ApplyPatches(current, slot, [][]byte{patch}, 1)
@@ -233,7 +210,7 @@ func (c *patchCall) runPatch(patch []byte) (conditional.PatchResult, error) {
 	refusal, isRefusal := result.Outcome.RefusalCode()
 	if isRefusal && c.isRefusedWithoutChange(result.ETag, refusal) {
 		c.lastRefusal = refusal // runRequest has added the read of that ETag to the history.
-		return conditional.PatchResult{Refusal: refusal}, err
+		return patchResult{Refusal: refusal}, err
 	}
-	return conditional.PatchResult{Version: result.ETag, Refusal: refusal}, err
+	return patchResult{Version: result.ETag, Refusal: refusal}, err
 }

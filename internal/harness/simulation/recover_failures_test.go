@@ -48,10 +48,9 @@ func TestRecoverNamesNoServerAfterAMapChange(t *testing.T) {
 }
 
 func TestRecoverNamesAServerAsBlockingOnlyWithoutItsListing(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.KindList, wire.KindStore, wire.KindCommit, wire.KindActivate} {
+	for _, kind := range []wire.Kind{wire.KindList, wire.KindStore, wire.KindActivate} {
 		t.Run(kind.String(), func(t *testing.T) {
 			s := newScript(t)
-			s.skipWithBallotsIf(kind == wire.KindCommit, "an Install needs no Commit")
 			s.writeToAll()
 			wipeDisks(s.holders...)
 			s.interruptLink(refuseMessage, link{to: s.holders[:1], kinds: []wire.Kind{kind}})

@@ -1,17 +1,42 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
+
+// newLostRecordScript returns after a recovery from which only one server's auxiliary register shows that the record existed.
+func newLostRecordScript(t *testing.T) *script {
+	s := newWriteScript(t, BallotsDuringFaults)
+	log := s.record.getRegister(auxiliary.GetLogID(s.record.id, 3))
+	version, value := auxiliary.NewFence(s.record.id, log.id, 3)
+	s.storeVersion(log, register.StoreOptions{Version: version, Value: value})
+	s.runFor(2 * maintenancePeriod)
+	wipeDisks(s.servers[1:10]...)
+	s.requireSuccess(s.startRecover(0))
+	return s
+}
+
+func TestSettleOfALostRecordNeedsItsKey(t *testing.T) {
+	s := newLostRecordScript(t)
+	err := s.waitForCommand(s.startSettle(s.drawCandidate, s.record.id))
+	s.require(errors.Is(err, recovery.ErrUnidentified), "settle returned %v, expected %v", err, recovery.ErrUnidentified)
+	s.requireSuccess(s.startSettleWithKeys(s.drawCandidate, nil, []wire.RecordID{s.record.id}))
+	s.require(s.areAllServersActive(), "a register is still undecided")
+	s.requireEveryPair()
+}
 
 func TestRecoverEndsAnUndecidedIDWithoutAKey(t *testing.T) {
 	s := newLostRecordScript(t)
@@ -121,10 +146,7 @@ func TestSuspendedMapRefusesAnActivateWithoutAFence(t *testing.T) {
 }
 
 func (s *script) storeAndCommit(target *server, w write) {
-	upload := wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: w.version, Value: w.value}
-	if s.usesBallots() {
-		upload.Kind = wire.KindInstall
-	}
+	upload := wire.Request{Kind: wire.KindInstall, Record: s.record.id, Version: w.version, Value: w.value}
 	target.callDirectly(pki.RoleRepair, upload)
 	target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: w.version})
 	s.require(target.replica.Sync(s.now) == nil, "%s cannot store %v", target.ID, w.version)

@@ -7,7 +7,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file checks what agents, settle and recover do under a map with ballots.
+// This file checks what agents, settle and recover do.
 
 // The counts of repair under ballots.
 const (
@@ -38,7 +38,7 @@ func (s *simulation) checkRepairUpload(c *call) {
 // Together they require that each floor exceeds every promise that the server has lost.
 func (s *server) watchPromises(request *wire.Request) (check func()) {
 	switch {
-	case s.isByzantine || s.sim.checksOnlyResults || !s.replica.Map().UsesBallots():
+	case s.isByzantine || s.sim.checksOnlyResults:
 	case request.Kind == wire.KindQuery || request.Kind == wire.KindPrepare || request.Kind == wire.KindStore:
 		return func() { s.recordPromise(request.Record) }
 	case request.Kind == wire.KindSetFloor:

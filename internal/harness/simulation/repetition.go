@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -36,7 +35,7 @@ func (s *simulation) newRepetition(r *record, isUnconditional bool) *repetition 
 	return request
 }
 
-// newCopy returns one copy of request. The map of h must have ballots.
+// newCopy returns one copy of request.
 func (h *host) newCopy(r *record, request *repetition, expected *wire.Version) *conditionalCall {
 	c := h.newConditionalCall(r, expected)
 	c.repetition = request
@@ -60,7 +59,7 @@ func (r *run) startRepetition(record *record, w workload) {
 	for range 2 + r.random.IntN(3) {
 		client := drawElement(r.random, r.clients...)
 		r.scheduleOn(client, r.drawUniformDuration(spread), func() {
-			if !r.isFaulty || !client.store.Map().UsesBallots() {
+			if !r.isFaulty {
 				return
 			}
 			c := client.newCopy(record, request, expected)
@@ -83,7 +82,7 @@ func (request *repetition) addEntry(entry *access) {
 // the history entry that has the result, which belongs to the copy that proposed it.
 func (c *conditionalCall) checkCopyResult(own *access, version wire.Version, err error) *access {
 	s, request := c.host.sim, c.repetition
-	if err != nil && !errors.Is(err, conditional.ErrConflict) {
+	if err != nil && !errors.Is(err, errConflict) {
 		if errors.Is(err, register.ErrUnavailable) && own.endedAt != 0 {
 			s.reportViolation(ViolationNotLinearizable, "a copy of a request of %v took effect as %v, and returned %v", c.record, own.version, err)
 		}

@@ -85,7 +85,7 @@ func TestReturnedDisksOutrankARestoredValue(t *testing.T) {
 	s.recoverWithoutResuming()
 	restored := s.prepareWrites(1, 1)[0]
 	restored.Version.UnixNano, restored.Version.Sequence = 0, 1
-	s.addGivenVersion(s.record, restored)
+	s.addGivenVersion(s.record, write{restored.Version, restored.Value})
 	for _, server := range s.servers[:10] {
 		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: restored.Version, Value: restored.Value})
 		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: restored.Version})
@@ -158,7 +158,7 @@ func TestCommandsReviveNoDroppedVersionOfIncompleteMembers(t *testing.T) {
 			s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 			for _, member := range returned {
 				// The recovery's new term puts the latest version above the dropped one, so a command can replace that.
-				isRepaired := s.usesBallots() && s.getCommitted(member) == latest
+				isRepaired := s.getCommitted(member) == latest
 				s.require(isRepaired || !s.isServing(member)(), "%s answers clients with the dropped version", member.ID)
 			}
 			s.startDefaultAgent()

@@ -3,7 +3,6 @@ package simulation
 import (
 	"flag"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 )
 
 var printsTrace = flag.Bool("messages", false, "print every message of the scripted tests")
-
-var scriptBallots = flag.String("ballots", string(BallotsOff), "the Ballots of the scripted tests that name none")
 
 // observationTime is how long a script waits for something that must happen, or must not.
 const observationTime = 20 * time.Second
@@ -52,11 +49,7 @@ func newDefaultSizeScript(t *testing.T) *script {
 
 // newScriptWithTopology assigns the servers no roles.
 func newScriptWithTopology(t *testing.T, layout topology) *script {
-	ballots := Ballots(*scriptBallots)
-	if strings.HasPrefix(t.Name(), "TestRepairScriptsPassWithBallots/") {
-		ballots = BallotsFromStart
-	}
-	return newScriptWithOptions(t, layout, Options{Ballots: ballots})
+	return newScriptWithOptions(t, layout, Options{Ballots: BallotsFromStart})
 }
 
 func newScriptWithOptions(t *testing.T, layout topology, options Options) *script {
@@ -72,14 +65,6 @@ func newScriptWithOptions(t *testing.T, layout topology, options Options) *scrip
 		}
 	})
 	return s
-}
-
-func (s *script) usesBallots() bool { return s.adminStore.Map().UsesBallots() }
-
-func (s *script) skipWithBallotsIf(isSkipped bool, reason string) {
-	if isSkipped && s.usesBallots() {
-		s.t.Skip(reason)
-	}
 }
 
 // startLying makes the liars answer clients in one way and repair agents in another.
@@ -104,7 +89,7 @@ type link struct {
 	kinds []wire.Kind
 }
 
-// matchesKind lets wire.KindStore match an Install too, which is how repair stores a version under ballots.
+// matchesKind lets wire.KindStore match an Install too, which is how repair stores a version.
 func matchesKind(actual wire.Kind, expected ...wire.Kind) bool {
 	if related, isRelated := relatedKinds[actual]; isRelated && slices.Contains(expected, related) {
 		return true

@@ -11,8 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/conditional"
-	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -62,6 +61,9 @@ func (s *simulation) startSettleWithKeys(choose func(recovery.Dispute) []byte, i
 		starts[owner.id] = settleStart{owner.floor, owner.historyClock, s.isInDoubt(owner)}
 	}
 	return s.startCommand(func(admin *host) error {
+		if err := admin.finishUpgrade(); err != nil {
+			return err
+		}
 		return recovery.SettleIDs(admin, ids, recovery.SettleOptions{
 			Publish:     membership.NewPublisher(admin, signingKey),
 			KeyedIDs:    keyedIDs,
@@ -144,11 +146,11 @@ func (s *simulation) isInDoubt(r *record) bool {
 // Otherwise it explains no lost write: it may replace only a version that settle has reported.
 func (r *record) addChoice(dispute recovery.Dispute, choice wire.Version, start settleStart) {
 	r.choices = append(r.choices, choice)
-	if start.isInDoubt && !dispute.IsValueKnown {
+	if start.isInDoubt && !dispute.KeepsValue {
 		r.beginAccess(kindWrite).version = choice
 		return
 	}
-	if dispute.IsValueKnown {
+	if dispute.KeepsValue {
 		vote := r.beginAccess(kindRead)
 		vote.startedAt = start.historyClock
 		r.endAccess(vote, dispute.Current)
@@ -185,9 +187,7 @@ func (s *simulation) checkStore(c *call) {
 		owner.writes = append(owner.writes, write{version, c.request.Value})
 	case c.host.role == pki.RoleAdmin && owner.isFence(id, version.ETag()):
 		s.counts[CountFences]++
-		auxiliary := owner.getRegister(id)
-		auxiliary.highestFence = slices.MaxFunc([]wire.Version{auxiliary.highestFence, version}, wire.Version.Compare)
-		s.addGivenVersion(auxiliary, register.WriteOptions{Version: version, Value: c.request.Value})
+		s.addGivenVersion(owner.getRegister(id), write{version, c.request.Value})
 	default:
 		s.reportViolation(
 			ViolationForgedRead,
@@ -199,17 +199,13 @@ func (s *simulation) checkStore(c *call) {
 	}
 }
 
-// isFence reports whether version is a fence for a counter, or one for the slot of a choice.
+// isFence reports whether version is one with which settle replaces the auxiliary register id.
 func (r *record) isFence(id wire.RecordID, version wire.Version) bool {
-	if r.getRegisterNumber(id) == 0 {
+	if related := auxiliary.ListRelatedIDs(r.id); !slices.Contains(related[:], id) {
 		return false
 	}
-	return version == conditional.NewFence(r.id, id, version.Counter).Version ||
-		slices.ContainsFunc(r.choices, func(choice wire.Version) bool {
-			fence := conditional.NewChainFence(r.id, id, choice, register.WriteOptions{}).Version
-			fence.Digest = version.Digest
-			return fence == version
-		})
+	fence, _ := auxiliary.NewFence(r.id, id, version.Counter)
+	return version == fence
 }
 
 // scheduleUndecidedRegister has the liars list a forgery beside the first record, and then loses enough disks

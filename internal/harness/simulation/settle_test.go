@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -10,8 +11,8 @@ import (
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -217,40 +218,44 @@ func TestSettleReportsNoVersionBeforeItIsStable(t *testing.T) {
 	s.interruptLink(refuseMessage, link{from: settle.host, kinds: []wire.Kind{wire.KindStore}})
 	err := s.waitForCommand(settle)
 	s.require(s.record.floor.ETag() == stable.ETag() && s.counts[CountSettled] == 0, "settle reported %v or asked for a choice", s.record.floor)
-	// With ballots, settle leaves the partial write to its writer, and reports the stable version.
-	s.require((err == nil) == s.usesBallots(), "settle returned %v", err)
+	// Settle leaves the partial write to its writer, and reports the stable version.
+	s.require(err == nil, "settle returned %v", err)
 }
 
-func TestSettleFencesUndecidedAuxiliaryRegisters(t *testing.T) {
-	for name, laterWriteCount := range map[string]int{"of the current chain": 0, "of an earlier chain": 1} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(t)
-			s.writeToAll()
-			proposer := s.newProposer(s.writeToAll()).runUntilStep(stepAccept)
-			s.interruptLink(dropMessage, link{from: proposer.host, to: slices.Concat(s.lagging, s.liars, s.holders[2:])})
-			proposer.resume("")
-			s.runFor(time.Second)
-			proposer.host.stop()
-			for range laterWriteCount {
-				s.writeToAll()
-			}
-			accepted := s.record.getRegister(conditional.ListRelatedIDs(s.record.id)[5]) // the accepted register for counter 2
-			s.restartWithoutTwoServers(accepted)
+// holdStores delays the Stores that c sends for id.
+func (s *script) holdStores(c *command, id wire.RecordID) *linkRule {
+	s.t.Helper()
+	delay := s.addRule(holdMessage, func(m message) bool {
+		return m.host == c.host && m.reply == nil && m.request.Kind == wire.KindStore && m.request.Record == id
+	})
+	s.require(
+		s.runUntil(3*observationTime, func() bool { return len(delay.held) > 0 }),
+		"timeout until settle stores %s",
+		id,
+	)
+	return delay
+}
 
-			// The production code has to find the record from the ID that status shows.
-			s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
-				if dispute.Record != s.record.id || !dispute.IsValueKnown || len(dispute.Candidates) != 2 {
-					t.Errorf("dispute is %+v, expected the proposed value and the record's current one", dispute)
-				}
-				return chooseLowest(dispute)
-			}, accepted.id))
-			s.require(s.counts[CountSettled] == 1-laterWriteCount, "settle wrote the record %d times, expected %d", s.counts[CountSettled], 1-laterWriteCount)
-			s.require(s.counts[CountFences] == 2-laterWriteCount, "settle fenced %d registers, expected %d", s.counts[CountFences], 2-laterWriteCount)
-			s.requireRecovery(s.record.floor)
-			for range 4 {
-				s.extendChain(1)
-				s.write()
-			}
-		})
-	}
+// requireValue requires that the record has the value of expected, which settle may have stored again behind a prefix.
+func (s *script) requireValue(expected wire.Version) {
+	s.t.Helper()
+	actual := s.waitForResult(s.addClient().newRead(s.record, register.ReadOptions{}).startRecorded(0))
+	actualValue, _ := s.record.findValue(actual)
+	expectedValue, _ := s.record.findValue(expected)
+	s.require(
+		bytes.HasSuffix(actualValue, expectedValue),
+		"the record has version %v, expected the value of %v",
+		actual,
+		expected,
+	)
+}
+
+func TestSettleWaitsForACommitThatItsFetchOvertakes(t *testing.T) {
+	s := newUndecidedScript(t)
+	s.agents[0].stop()
+	delay := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
+		s.schedule(100*time.Millisecond, func() { s.removeRule(delay) })
+		return chooseLowest(dispute)
+	}, s.record.id))
 }

@@ -38,7 +38,7 @@ type Options struct {
 	// HasSteadyWriters keeps new writes arriving during the progress checks. It finds starvation, but is off
 	// by default because its load exceeds the capacity of some seeds (journal/simulation-campaigns.md).
 	HasSteadyWriters bool
-	// HasLargeChanges gives every seed membership changes of up to six servers and, with ballots, of regions and owners.
+	// HasLargeChanges gives every seed membership changes of up to six servers, and of regions and owners.
 	HasLargeChanges bool
 	// HasSmallTables gives request tables so small a capacity that most seeds exceed it, and repeats more requests.
 	HasSmallTables bool
@@ -158,7 +158,6 @@ type settings struct {
 	skipsMaintenance   bool // of the servers, which would take most of the time of a long script
 	minValueBytes      int
 	adminClockOffset   time.Duration
-	hasOldClients      bool // their conditional writes ignore generations, as in release 0.3.0
 }
 
 // Run executes one seed.

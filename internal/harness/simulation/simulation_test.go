@@ -24,16 +24,18 @@ func TestSeedsKeepThePromises(t *testing.T) {
 		t.Errorf("%v\nto see the run: maskstore-harness simulate --first-seed %d --seeds 1 --trace", violation, violation.Seed)
 	}
 	for _, name := range []string{
-		CountReads, CountWrites, CountImports, CountAbandoned, CountCrashes, CountPowerLosses, CountWipes, CountRollbacks,
+		CountReads, CountWrites, CountEarlierWrites, CountAbandoned, CountCrashes, CountPowerLosses, CountWipes, CountRollbacks,
 		CountBlockFaults, CountFileFaults, CountFullDisks,
 		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
 		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountSettled, CountRecoveries,
 		CountLostWrites, CountMissedRecoveries, CountConditionalWrites, CountConflicts,
 		CountOutlastedRecoveries, CountOutlastedSettlements, CountRepeatedSettlements, CountRepeatedRecoveries,
-		CountPatches, CountRefusedPatches, CountCarriedPatches, CountMovedPatches,
+		CountPatches, CountRefusedPatches, CountCarriedPatches,
 		CountProductionSeeds, CountMessageSeeds, CountDatagramRequests, CountTLSRequests, CountRetransmissions, CountDials,
 		CountQueueDrops, CountBlockedDatagrams, CountTransportLies, CountClientRestarts, CountEvictions,
 		CountAddressChanges, CountMaintenanceRounds,
+		CountBallotActivations, CountFailedPrepares, CountUnstableBases, CountPreemptedStores, CountEmptyBallots,
+		CountReplacedWrites, CountContendedSeeds, CountRecognizedCopies, CountEvictedRequests,
 	} {
 		if summary.Counts[name] == 0 {
 			t.Errorf("no seed reached %q", name)
@@ -44,38 +46,14 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	}
 }
 
-func TestSeedsWithBallotsKeepThePromises(t *testing.T) {
-	campaign := Campaign{
-		Options:   Options{Ballots: BallotsBySeed},
-		SeedCount: testSeedCount / 2, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 3,
-	}
-	summary := campaign.Run(t.Context())
-	for _, violation := range summary.Violations {
-		t.Errorf("%v\nto see the run: maskstore-harness simulate --ballots by-seed --first-seed %d --seeds 1 --trace", violation, violation.Seed)
-	}
-	for _, name := range []string{
-		CountBallotActivations, CountWrites, CountConditionalWrites, CountConflicts, CountPatches, CountRefusedPatches,
-		CountFailedPrepares, CountUnstableBases, CountPreemptedStores, CountEmptyBallots, CountReplacedWrites,
-		CountContendedSeeds, CountRecognizedCopies, CountEvictedRequests, CountEpochs, CountSettled, CountRecoveries,
-	} {
-		if summary.Counts[name] == 0 {
-			t.Errorf("no seed reached %q", name)
-		}
-	}
-}
-
 func TestASeedDeterminesItsRun(t *testing.T) {
 	fingerprints := map[uint64]bool{}
-	const seedCount, firstBallotSeed = 120, 100
+	const seedCount = 120
 	for seed := range uint64(seedCount) {
 		var firstTrace, secondTrace strings.Builder
-		ballots := BallotsBySeed
-		if seed < firstBallotSeed {
-			ballots = BallotsOff
-		}
-		first := Run(seed, Options{Ballots: ballots, Trace: &firstTrace})
-		second := Run(seed, Options{Ballots: ballots, Trace: &secondTrace})
-		untraced := Run(seed, Options{Ballots: ballots})
+		first := Run(seed, Options{Trace: &firstTrace})
+		second := Run(seed, Options{Trace: &secondTrace})
+		untraced := Run(seed, Options{})
 		if firstTrace.String() != secondTrace.String() || first.Fingerprint != second.Fingerprint || first.Fingerprint != untraced.Fingerprint {
 			t.Errorf("the runs of seed %d differ", seed)
 		}
@@ -90,7 +68,7 @@ func TestEveryMutationIsCaught(t *testing.T) {
 	for _, mutation := range Mutations {
 		t.Run(string(mutation), func(t *testing.T) {
 			campaign := Campaign{
-				Options:   Options{Mutation: mutation, Ballots: mutation.Ballots()},
+				Options:   Options{Mutation: mutation},
 				SeedCount: mutationSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 1,
 			}
 			summary := campaign.Run(t.Context())

@@ -67,7 +67,8 @@ func TestLiarsThatRefuseALargeValueDoNotFillASlowLink(t *testing.T) {
 		correct := s.selectServers(func(server *server) bool { return !server.isByzantine })
 		s.addRule(refuseMessage, func(m message) bool { return m.server == correct[0] })
 		version, value := s.createVersion(s.records[0], s.records[0].floor.Counter+1, valueBytes)
-		s.workstation.newStore(s.records[0], register.WriteOptions{Version: version, Value: value}).start(0)
+		version = s.placeInSharedBallot(s.records[0].id, version)
+		s.workstation.newStore(s.records[0], register.StoreOptions{Version: version, Value: value}).start(0)
 		s.runFor(10 * time.Second)
 		sent := s.measureTraffic(func() { s.runFor(30 * time.Second) }) // The link could carry 57 copies.
 		s.expectAtMost("the traffic in copies of the value", sent.packetCount*maxSegmentBytes/valueBytes, 25)

@@ -63,12 +63,9 @@ func TestLargeWriteIsResentOnceItsConnectionsAreSilent(t *testing.T) {
 	outage := s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindStore}})
 	client := s.addClient()
 	version, value := s.createVersion(s.record, 1, 2*wire.MaxSmallValueBytes) // The Stores time out after 37 s.
-	write := client.newStore(s.record, register.WriteOptions{Version: version, Value: value})
-	if s.usesBallots() {
-		version = s.placeInSharedBallot(s.record.id, version)
-		s.record.writes[0].version = version
-		write = client.newBallotStore(s.record, register.StoreOptions{Version: version, Value: value})
-	}
+	version = s.placeInSharedBallot(s.record.id, version)
+	s.record.writes[0].version = version
+	write := client.newStore(s.record, register.StoreOptions{Version: version, Value: value})
 	write.start(0)
 	s.runFor(time.Second)
 	s.removeRule(outage)

@@ -33,33 +33,25 @@ func (s *script) failSettle(choose func(recovery.Dispute) []byte, id wire.Record
 
 func TestWritesOfAFailedSettleDoNotReturnAfterTheRerun(t *testing.T) {
 	for name, c := range map[string]struct {
-		choose                                         func(recovery.Dispute) []byte
-		isAbsent, hasLiar, isChainFence, awaitsCatchUp bool
+		choose                           func(recovery.Dispute) []byte
+		isAbsent, hasLiar, awaitsCatchUp bool
 	}{
-		"a choice":                          {choose: chooseLowest},
-		"a choice, after the catch-up":      {choose: chooseLowest, awaitsCatchUp: true},
-		"a deletion, after the catch-up":    {choose: chooseDeletion, awaitsCatchUp: true},
-		"a chain fence, after the catch-up": {choose: chooseLowest, isChainFence: true, awaitsCatchUp: true},
-		"a deletion":                        {choose: chooseDeletion},
-		"a deletion of an absent record":    {choose: chooseDeletion, isAbsent: true},
-		"a liar is the third holder":        {choose: chooseLowest, hasLiar: true},
-		"a chain fence":                     {choose: chooseLowest, isChainFence: true},
+		"a choice":                       {choose: chooseLowest},
+		"a choice, after the catch-up":   {choose: chooseLowest, awaitsCatchUp: true},
+		"a deletion, after the catch-up": {choose: chooseDeletion, awaitsCatchUp: true},
+		"a deletion":                     {choose: chooseDeletion},
+		"a deletion of an absent record": {choose: chooseDeletion, isAbsent: true},
+		"a liar is the third holder":     {choose: chooseLowest, hasLiar: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
-			s.skipWithBallotsIf(c.isChainFence, "ballots have no chain fences")
 			if !c.isAbsent {
 				s.writeToAll()
 			}
-			undecided := s.record
-			if c.isChainFence {
-				undecided = s.leaveSlotUndecided()
-			} else {
-				s.writePartially(s.holders[:2]...)
-				s.restartWithoutTwoServers(s.record)
-			}
+			s.writePartially(s.holders[:2]...)
+			s.restartWithoutTwoServers(s.record)
 			s.agents[0].stop()
-			s.failSettle(c.choose, undecided.id, s.holders[:3]...)
+			s.failSettle(c.choose, s.record.id, s.holders[:3]...)
 
 			// Without the third holder, a vote decides the record.
 			s.removeAllRules()
@@ -72,11 +64,9 @@ func TestWritesOfAFailedSettleDoNotReturnAfterTheRerun(t *testing.T) {
 			if c.awaitsCatchUp {
 				s.runFor(observationTime)
 			}
-			s.requireSuccess(s.startSettle(c.choose, undecided.id))
+			s.requireSuccess(s.startSettle(c.choose, s.record.id))
 			s.extendChain(2)
-			if !c.isChainFence {
-				s.write()
-			}
+			s.write()
 			acknowledged := s.record.floor
 
 			if s.removeAllRules(); c.hasLiar {
@@ -124,32 +114,25 @@ func TestSettleKeepsAWriteFromJustBeforeItsSuspension(t *testing.T) {
 }
 
 func TestWriterPausedAcrossSettleDoesNotSucceed(t *testing.T) {
-	for _, next := range []step{stepAccept, stepReadPromise, stepPublish} {
-		t.Run(string(next), func(t *testing.T) {
-			s := newScript(t)
-			paused := s.newProposer(s.writeToAll()).runUntilStep(next)
-			s.writePartially(s.holders[:2]...)
-			s.restartWithoutTwoServers(s.record)
-			s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
-			paused.requireResult(register.ErrOutcomeUnknown)
-			s.extendChain(1)
-		})
-	}
+	s := newScript(t)
+	paused := s.newProposer(s.writeToAll()).runUntilStep(stepStore)
+	s.writePartially(s.holders[:2]...)
+	s.restartWithoutTwoServers(s.record)
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	paused.requireResult(register.ErrOutcomeUnknown)
+	s.extendChain(1)
 }
 
 func TestSettleStopsNoWriterOfAnotherRecord(t *testing.T) {
 	s := newUndecidedScript(t)
 	s.record = s.records[1]
-	paused := s.newProposer(s.write()).runUntilProposal()
+	paused := s.newProposer(s.write()).runUntilStep(stepStore)
 	s.requireSuccess(s.startSettle(chooseLowest, s.records[0].id))
 	s.requireRead(paused.requireResult(nil))
 }
 
 // leaveProposalUndecided interrupts a conditional write, and returns the record or register that has its value.
 func (s *script) leaveProposalUndecided() *record {
-	if !s.usesBallots() {
-		return s.leaveSlotUndecided()
-	}
 	s.runFor(2 * maintenancePeriod)
 	s.updatePartially(s.holders[:2]...)
 	s.restartWithoutTwoServers(s.record)

@@ -110,7 +110,7 @@ func (s *simulation) drawAdversary() {
 		enabled = append(enabled[1:], imitateOldest, imitateOldest)
 	}
 	a.selectStrategy = func(*call) strategy { return drawElement(a.random, enabled...) }
-	a.behaviors = drawSample(s.random, byzantine.ListBehaviors(s.ballots != BallotsOff), drawElement(s.random, 1, 3))
+	a.behaviors = drawSample(s.random, byzantine.ListBehaviors(), drawElement(s.random, 1, 3))
 	a.period, a.isColluding, a.feignsRecovery = s.drawDuration(time.Millisecond, 10*time.Second), s.drawBool(0.9), s.drawBool(0.1)
 
 	liarCount, candidates := s.thresholds.Faults, s.getMembers(s.initialMap, s.records[0].id)

@@ -21,7 +21,7 @@ const CountReplacedRequests = "ballots: requests recorded as replaced"
 // SendTicket implements proposer.Environment.
 func (c *proposerCall) SendTicket(request *wire.Request) proposer.TicketAnswers {
 	sendCount := noCrash
-	if c.beforeBroadcast != nil && !c.hasCrashed && c.host.store.Map().UsesBallots() {
+	if c.beforeBroadcast != nil && !c.hasCrashed {
 		sendCount = c.beforeBroadcast(request)
 	}
 	return c.sendTicketToMembers(request, sendCount)
@@ -36,7 +36,7 @@ func (c *proposerCall) RepeatTicket(request *wire.Request, interval time.Duratio
 func (c *proposerCall) sendTicketToMembers(request *wire.Request, sendCount int) *ticketAnswers {
 	h, clusterMap := c.host, c.host.store.Map()
 	answers := &ticketAnswers{call: c, generation: clusterMap.Recovery.GetGeneration(request.Record), changed: h.NewSignal()}
-	if c.hasCrashed || h.err != nil || !clusterMap.UsesBallots() {
+	if c.hasCrashed || h.err != nil {
 		return answers
 	}
 	c.hasCrashed = sendCount != noCrash
@@ -110,23 +110,20 @@ func (batcher) OpenAnnouncement(sealed []byte) []byte { return sealed }
 func (b batcher) ApplyPatches(
 	current register.ReadResult, slot wire.Version, patches [][]byte, _ int,
 ) (stored []byte, outcomes []requesttable.Outcome, err error) {
-	document, err := b.patch.OpenDocument(current)
-	if err != nil {
-		return nil, nil, err
-	}
+	document := b.patch.newBatch(current)
 	for _, patch := range patches {
 		outcome := requesttable.Applied
-		if refusal := document.Apply(patch); refusal != 0 {
+		if refusal := document.applyPatch(patch); refusal != 0 {
 			outcome = requesttable.NewRefusal(refusal)
 		}
 		outcomes = append(outcomes, outcome)
 	}
 	if slices.Contains(outcomes, requesttable.Applied) {
-		stored, err = document.Seal(slot)
+		stored = document.sealValue(slot)
 	} else {
-		b.record.ballots.refusedBatches = append(b.record.ballots.refusedBatches, document.(*batch))
+		b.record.ballots.refusedBatches = append(b.record.ballots.refusedBatches, document)
 	}
-	return stored, outcomes, err
+	return stored, outcomes, nil
 }
 
 // isRefusedWithoutChange reports whether a batch that kept etag has refused the patch of c for the reason refusal.

@@ -29,7 +29,7 @@ func newUnreadCopiesScript(t *testing.T) (s *script, returned []*server, detache
 func (s *script) storeAsRestore(counter uint64) {
 	restored := s.prepareWrites(1, 1)[0]
 	restored.Version.Counter, restored.Version.UnixNano, restored.Version.Sequence = counter, 0, 1
-	s.addGivenVersion(s.record, restored)
+	s.addGivenVersion(s.record, write{restored.Version, restored.Value})
 	for _, server := range s.servers[:10] {
 		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: restored.Version, Value: restored.Value})
 		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: restored.Version})

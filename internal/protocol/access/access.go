@@ -44,9 +44,6 @@ var permittedSenders = [256]senders{
 	wire.KindStore:    everyone,
 	wire.KindCommit:   everyone,
 	wire.KindTicket:   everyone,
-	wire.KindAnnounce: everyone,
-	wire.KindCollect:  everyone,
-	wire.KindReceipt:  everyone,
 	wire.KindExchange: everyone,
 
 	wire.KindStatus:      connections,

@@ -13,8 +13,6 @@ import (
 //
 // An error of request.Change is returned as it is. Every other error wraps register.ErrOutcomeUnknown
 // if the request may take effect, and register.ErrUnavailable otherwise.
-//
-// Under a map without ballots, only a plain write succeeds. Any other fails with register.ErrProtocolChanged.
 func Write(env Environment, request Request) (Result, error) {
 	for {
 		c := newCall(env, request)

@@ -19,7 +19,6 @@ type Environment interface {
 	// Store returns an error that wraps register.ErrUnavailable only if nothing was sent.
 	Store(record wire.RecordID, options register.StoreOptions) (register.StoreResult, error)
 	// SendTicket sends a Ticket request to each member of its record's group, even after the call's deadline.
-	// Under a map without ballots it sends nothing.
 	SendTicket(request *wire.Request) TicketAnswers
 	// RepeatTicket sends request count times in the background, each time after interval. None is sent once stop has returned.
 	RepeatTicket(request *wire.Request, interval time.Duration, count int) (stop func())

@@ -4,7 +4,6 @@ package quorum
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 	"time"
 )
 
@@ -62,20 +61,6 @@ func (t Thresholds) HasEnoughSources(activeCount, recoveringCount int) bool {
 // After n-q members have lost their data and another has joined, q-1 remain, and a restart needs x+1 of them.
 // A group with Faults = 0 promises no progress after a loss.
 func (t Thresholds) CanStall() bool { return t.Faults > 0 && t.WriteQuorum < t.Exclusion+2 }
-
-// SelectCounter returns the highest counter in use, given one Query reply from each of
-// len(counters) members, and false if they do not determine it yet. It sorts counters.
-//
-// The (b+1)th highest is at most a correct member's counter, and the x-th lowest is at
-// least the counter of every completed write. Any q replies determine the result.
-func (t Thresholds) SelectCounter(counters []uint64) (uint64, bool) {
-	if len(counters) < max(t.Exclusion, t.Vouch) {
-		return 0, false
-	}
-	slices.Sort(counters)
-	selected := counters[len(counters)-t.Vouch]
-	return selected, selected >= counters[t.Exclusion-1]
-}
 
 // Set is a set of group members, by index. Adding a member twice counts once.
 type Set uint64

@@ -1,8 +1,6 @@
 package quorum
 
 import (
-	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -36,36 +34,6 @@ func TestThresholdsAreMinimalAndAvailable(t *testing.T) {
 			}
 			if x+q-n != b+1 || q > n-b || x+b > q {
 				t.Errorf("b=%d n=%d: q=%d x=%d violate intersection or availability", b, n, q, x)
-			}
-		}
-	}
-}
-
-func TestSelectCounterMasksByzantineReplies(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	const completed = 10
-	for range 20000 {
-		b := 1 + random.IntN(3)
-		thresholds, _ := NewThresholds(b, 4*b+1+random.IntN(3))
-		var counters []uint64
-		var highestCorrect uint64
-		for member := range thresholds.GroupSize {
-			counter := completed + random.Uint64N(4)
-			if member >= thresholds.WriteQuorum {
-				counter = random.Uint64N(completed + 4)
-			}
-			if member < b {
-				counter = []uint64{0, math.MaxUint64}[random.IntN(2)]
-			} else {
-				highestCorrect = max(highestCorrect, counter)
-			}
-			counters = append(counters, counter)
-		}
-		random.Shuffle(len(counters), func(i, j int) { counters[i], counters[j] = counters[j], counters[i] })
-		for replyCount := range len(counters) + 1 {
-			selected, isDetermined := thresholds.SelectCounter(slices.Clone(counters[:replyCount]))
-			if isDetermined && (selected < completed || selected > highestCorrect) || !isDetermined && replyCount >= thresholds.WriteQuorum {
-				t.Fatalf("%+v, counters %v: result is %d, %t", thresholds, counters[:replyCount], selected, isDetermined)
 			}
 		}
 	}

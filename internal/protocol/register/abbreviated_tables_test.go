@@ -20,7 +20,7 @@ func TestMemberThatLacksAGroupGetsTheWholeTableOnceWithoutDelay(t *testing.T) {
 	table, cache := newCachedTable()
 	f := startFixture(t, NewStore(wire.RecordID{}, StoreOptions{Version: makeEdit(1, 1), Value: makeValue(1), Table: table}), 9, 3)
 	f.group.Tables = cache
-	if !requesttable.IsAbbreviated(f.activateBallots().findRequest(wire.KindStore).Table) {
+	if !requesttable.IsAbbreviated(f.restartOperation().findRequest(wire.KindStore).Table) {
 		t.Error("the first Store has the whole table")
 	}
 	f.answer(wire.KindStore, wire.Reply{Status: wire.StatusMissingGroup}, 0)
@@ -39,7 +39,7 @@ func TestReadExpandsAnAbbreviatedTable(t *testing.T) {
 	version := makeEdit(1, 1)
 	version.TableDigest = wire.ComputeTableDigest(table)
 	reply := makeFullPage(version)
-	reply.Table = requesttable.AbbreviateTable(table, f.activateBallots().findRequest(wire.KindRead).KnownGroups)
+	reply.Table = requesttable.AbbreviateTable(table, f.restartOperation().findRequest(wire.KindRead).KnownGroups)
 	f.answer(wire.KindRead, reply, 0, 1, 2, 3, 4, 5, 6)
 	if !requesttable.IsAbbreviated(reply.Table) || !bytes.Equal(read.Result().Table, table) {
 		t.Errorf("the read has made the table %x of %x, expected %x", read.Result().Table, reply.Table, table)

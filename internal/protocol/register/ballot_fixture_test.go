@@ -36,9 +36,8 @@ func makePreemption(promise wire.RecordBallot) wire.Reply {
 	return wire.Reply{Status: wire.StatusPreempted, Promise: promise}
 }
 
-// activateBallots restarts the operation under a map with ballots.
-func (f *fixture) activateBallots() *fixture {
-	f.group.UsesBallots = true
+// restartOperation restarts the operation with the current f.group.
+func (f *fixture) restartOperation() *fixture {
 	f.unanswered = nil
 	f.operation.Start(f.now, f.group)
 	return f

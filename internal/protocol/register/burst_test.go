@@ -41,7 +41,7 @@ func TestWriteOmitsOnlyASupersededCommit(t *testing.T) {
 	members := []int{0, 1, 2, 3, 4, 5, 6, 7, 8}
 	for supersededCount, expected := range map[int][]int{4: members, 5: nil} {
 		f := startStoring(t)
-		f.operation.(*Write).group.Plan.OmitsSupersededCommit = true
+		f.operation.(*Store).group.Plan.OmitsSupersededCommit = true
 		f.answer(wire.KindStore, wire.Reply{Superseded: true}, members[:supersededCount]...)
 		f.answer(wire.KindStore, wire.Reply{}, members[supersededCount:7]...)
 		f.checkDone(true)

@@ -89,11 +89,11 @@ func selectVouchedNumber(numbers []uint64, thresholds quorum.Thresholds) uint64 
 // isDeclined reports whether a member's queue of writers has declined a Query or a Prepare.
 func (o *operation) isDeclined(reply *wire.Reply) bool {
 	asksForPromise := reply.Kind == wire.KindQuery || reply.Kind == wire.KindPrepare
-	return o.group.UsesBallots && asksForPromise && reply.Status == wire.StatusDeclined
+	return asksForPromise && reply.Status == wire.StatusDeclined
 }
 
 func (o *operation) isPreemption(request *sentRequest, err error) bool {
-	return o.group.UsesBallots && request.kind == wire.KindStore && errors.Is(err, refusalError(wire.StatusPreempted))
+	return request.kind == wire.KindStore && errors.Is(err, refusalError(wire.StatusPreempted))
 }
 
 // recordPreemption does not back off from the member, which still answers other requests.

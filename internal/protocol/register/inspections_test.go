@@ -2,7 +2,6 @@ package register
 
 import (
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -12,13 +11,22 @@ func makeInspectedReply(openingID, number uint64) wire.Reply {
 	return wire.Reply{Versions: makeVersions(1), LatestInspection: wire.Inspection{OpeningID: openingID, Number: number}, MissedByNumber: number}
 }
 
-// startInspectedWrite returns a write whose Queries took roundTrip, and reported inspection 1 of opening 1.
-func startInspectedWrite(t *testing.T, roundTrip time.Duration) *fixture {
-	seal := func(counter uint64) (wire.Version, []byte) { return makeVersion(counter), makeValue(counter) }
-	f := startFixture(t, NewWrite(wire.RecordID{}, WriteOptions{Seal: seal}), 9, 0)
-	f.now += roundTrip
-	f.answer(wire.KindQuery, makeInspectedReply(1, 1), 0, 1, 2, 3, 4, 5, 6)
-	return f
+// inspectionTable implements InspectionCache.
+type inspectionTable [9]wire.Inspection
+
+func (t *inspectionTable) GetInspection(member int) wire.Inspection { return t[member] }
+
+func (t *inspectionTable) SetInspection(member int, latest wire.Inspection) { t[member] = latest }
+
+// startInspectedWrite returns a Store after Queries in which seven members have reported inspection 1 of opening 1.
+func startInspectedWrite(t *testing.T) *fixture {
+	known := new(inspectionTable)
+	for member := range 7 {
+		known[member] = wire.Inspection{OpeningID: 1, Number: 1}
+	}
+	f := startFixture(t, NewStore(wire.RecordID{}, StoreOptions{Version: makeVersion(1), Value: makeValue(1)}), 9, 0)
+	f.group.Inspections = known
+	return f.restartOperation()
 }
 
 func (f *fixture) requireDone(expected bool) {
@@ -31,7 +39,7 @@ func (f *fixture) requireDone(expected bool) {
 func TestAcknowledgementAfterAnInspectionIsConfirmed(t *testing.T) {
 	for name, reply := range map[string]wire.Reply{"later inspection": makeInspectedReply(1, 2), "restart": makeInspectedReply(2, 1)} {
 		t.Run(name, func(t *testing.T) {
-			f := startInspectedWrite(t, 0)
+			f := startInspectedWrite(t)
 			f.answer(wire.KindStore, makeInspectedReply(1, 1), 0, 1, 2, 3, 4, 5)
 			f.answer(wire.KindStore, reply, 6)
 			f.answer(wire.KindFetch, reply, 6)
@@ -44,7 +52,7 @@ func TestAcknowledgementAfterAnInspectionIsConfirmed(t *testing.T) {
 }
 
 func TestLiarRestartsAWindowOnlyOnce(t *testing.T) {
-	f := startInspectedWrite(t, 0)
+	f := startInspectedWrite(t)
 	f.answer(wire.KindStore, makeInspectedReply(1, 1), 0, 1, 2, 3, 4, 5, 7)
 	f.answer(wire.KindStore, makeInspectedReply(1, 2), 6)
 	f.answer(wire.KindFetch, makeInspectedReply(1, 3), 6)

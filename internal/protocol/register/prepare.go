@@ -135,12 +135,10 @@ func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	if p.allowsShared {
 		request.Kind = wire.KindQuery
 	}
-	if r.group.UsesBallots {
-		request.Minimum = p.minimum
-		request.TicketID = p.options.TicketID
-		request.IsWriteBack = !p.requiredBase.IsZero() // An empty ballot must fit wherever a write-back would.
-		request.MinTurn = p.options.MinTurn
-	}
+	request.Minimum = p.minimum
+	request.TicketID = p.options.TicketID
+	request.IsWriteBack = !p.requiredBase.IsZero() // An empty ballot must fit wherever a write-back would.
+	request.MinTurn = p.options.MinTurn
 	return request
 }
 
@@ -176,20 +174,9 @@ func (p *Prepare) advance() {
 		p.selectBase()
 	}
 	if !r.isDone {
-		r.sendReads(p.countMembersToAsk(), r.group.Plan.ValueCount)
+		// A member that misses a Prepare falls a round behind, and any member's promise may turn out to be too high.
+		r.sendReads(r.thresholds.GroupSize, r.group.Plan.ValueCount)
 	}
-}
-
-// countMembersToAsk returns the whole group under ballots, because a member that misses a Prepare
-// falls a round behind, and because any member's promise may turn out to be too high.
-func (p *Prepare) countMembersToAsk() int {
-	r := &p.pages
-	spareCount := max(r.group.Plan.AskCount-r.thresholds.Exclusion, 0)
-	askCount := r.thresholds.WriteQuorum + spareCount
-	if r.group.UsesBallots || r.isHedged || r.backingOff != 0 {
-		return r.thresholds.GroupSize
-	}
-	return askCount
 }
 
 // finish adds what all results have in common.

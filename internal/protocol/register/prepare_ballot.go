@@ -122,9 +122,6 @@ func (p *Prepare) alignPromises() {
 // findBallot looks for a ballot that x members have promised, and whose Store q of the available members would admit.
 func (p *Prepare) findBallot(available quorum.Set) (ballot wire.RecordBallot, sources quorum.Set, isFound bool) {
 	r := &p.pages
-	if !r.group.UsesBallots {
-		return wire.RecordBallot{}, available, true
-	}
 	for member := range available.All {
 		ballot = r.promises[member]
 		isOwn := ballot.Nonce == p.options.Minimum.Nonce || (p.options.AllowsShared && !ballot.IsExclusive())

@@ -12,7 +12,7 @@ import (
 func startPrepare(t *testing.T, options PrepareOptions) (*fixture, *Prepare) {
 	options.Minimum.Nonce = ownNonce
 	prepare := NewPrepare(wire.RecordID{}, options)
-	return startFixture(t, prepare, 9, 3).activateBallots(), prepare
+	return startFixture(t, prepare, 9, 3), prepare
 }
 
 func makePromise(round uint64, committed wire.Version, pending ...wire.Version) wire.Reply {

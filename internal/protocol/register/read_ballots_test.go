@@ -9,7 +9,7 @@ import (
 // startWriteBack returns a read that has found pending on members 0 to 4, of which page is the reply.
 func startWriteBack(t *testing.T, page wire.Reply) (*fixture, *Read) {
 	read := NewRead(wire.RecordID{}, ReadOptions{})
-	f := startFixture(t, read, 9, 3).activateBallots()
+	f := startFixture(t, read, 9, 3)
 	f.answer(wire.KindRead, page, 0, 1, 2, 3, 4)
 	f.answer(wire.KindRead, wire.Reply{Committed: page.Committed}, 5, 6, 7, 8)
 	return f, read

@@ -48,9 +48,7 @@ func (r *Read) sendReads(askCount, valueCount int) {
 
 // requestEvidence asks for what the fresh candidates lack.
 func (r *Read) requestEvidence() {
-	if r.group.UsesBallots {
-		r.handleRefusals()
-	}
+	r.handleRefusals()
 	if r.writeBack != nil {
 		r.sendWriteBack()
 		return
@@ -85,7 +83,7 @@ func (r *Read) requestEvidence() {
 	hasQuorum := r.reported.Len() >= r.thresholds.WriteQuorum || r.isCollectionFinished()
 	switch {
 	case verified != nil:
-		if hasQuorum && !r.awaitsFollowUps(verified) && !r.awaitsExclusions(verified) {
+		if hasQuorum && !r.awaitsFollowUps(verified) {
 			r.writeBack = verified
 			r.prepareWriteBackWindow()
 			if verified.version.RecordBallot.IsExclusive() {
@@ -124,15 +122,10 @@ func (r *Read) sendWriteBack() {
 	}
 	r.asked |= r.reported
 	r.sendReads(r.thresholds.GroupSize, 0)
-	if r.mayLackWriteBackContent() {
-		r.fetchBesideWriteBack()
-	}
+	r.fetchBesideWriteBack()
 	r.restartInspectedWindow(r.writeBack)
 	r.stabilize(r.writeBack, skipped)
 }
-
-// mayLackWriteBackContent reports whether a Store can need more than isVerified requires: a request table, or the value.
-func (r *Read) mayLackWriteBackContent() bool { return r.group.UsesBallots || r.omitsValue }
 
 // awaitsFollowUps reports whether follow-ups may still save the write-back of c. A member with a truncated page sends none.
 func (r *Read) awaitsFollowUps(c *candidate) bool {
@@ -207,7 +200,7 @@ func (r *Read) prepareRetry() bool {
 			c.requested.anyValue = 0
 		}
 	}
-	if r.mayLackWriteBackContent() && r.writeBack != nil {
+	if r.writeBack != nil {
 		r.retryWriteBack()
 	}
 	return true

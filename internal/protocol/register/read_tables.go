@@ -12,7 +12,7 @@ import (
 // chooseTableRequest returns what a request asks for beside value.
 func (r *Read) chooseTableRequest(value valueRequest) wire.TableChoice {
 	switch {
-	case !r.group.UsesBallots || value == noValue:
+	case value == noValue:
 		return wire.TableNone
 	case r.needsTable && value >= smallValue:
 		return wire.TableAny

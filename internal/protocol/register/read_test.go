@@ -83,7 +83,7 @@ func TestWriteBackSendsNoValueToASilentMember(t *testing.T) {
 	f.answer(wire.KindRead, wire.Reply{Status: wire.StatusOverloaded}, 6, 7)
 	f.tick()
 	f.checkUnanswered(wire.KindStore)
-	f.checkUnanswered(wire.KindRead, 6, 7, 8)
+	f.checkUnanswered(wire.KindRead, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 
 	f.answer(wire.KindRead, makeReport(1), 8)
 	f.answer(wire.KindStore, wire.Reply{}, 8)

@@ -29,11 +29,9 @@ var (
 	ErrOverloaded = sentinel.New("client is overloaded")
 	// ErrGenerationChanged accompanies either outcome if a write has stopped at a new generation; see cluster.Recovery.
 	ErrGenerationChanged = errors.New("an administrator began to settle or recover the record during the call")
-	// ErrProtocolChanged accompanies either outcome if a write belongs to another protocol than the cluster map names.
-	ErrProtocolChanged = errors.New("the cluster changed its write protocol during the call")
 )
 
-// Operation is a Read, a Prepare, a Store or a Write.
+// Operation is a Read, a Prepare or a Store.
 type Operation interface {
 	// Start sends the first requests. A second call discards every reply so far,
 	// but a write keeps its version.
@@ -62,7 +60,6 @@ type Sender interface {
 // Group describes a record's servers in one epoch. Members are numbered from 0.
 type Group struct {
 	Map         wire.MapID
-	UsesBallots bool // see cluster.Map.UsesBallots
 	Thresholds  quorum.Thresholds
 	Plan        Plan
 	Sender      Sender

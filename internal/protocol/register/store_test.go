@@ -9,13 +9,13 @@ import (
 func startStore(t *testing.T, options StoreOptions) (*fixture, *Store) {
 	options.Version, options.Value, options.Table = makeEdit(1, 1), makeValue(1), testTable
 	store := NewStore(wire.RecordID{}, options)
-	return startFixture(t, store, 9, 3).activateBallots(), store
+	return startFixture(t, store, 9, 3), store
 }
 
 func TestExclusiveStoreIsAlwaysCommitted(t *testing.T) {
 	f, store := startStore(t, StoreOptions{HighestRound: 5})
 	f.group.Plan.OmitsSupersededCommit = true
-	if request := f.activateBallots().findRequest(wire.KindStore); request.HighestRound != 5 || string(request.Table) != string(testTable) {
+	if request := f.restartOperation().findRequest(wire.KindStore); request.HighestRound != 5 || string(request.Table) != string(testTable) {
 		t.Errorf("request is %+v, expected the highest round and the table", request)
 	}
 	f.answer(wire.KindStore, makePreemption(makeBallot(2, 1)), 7, 8)

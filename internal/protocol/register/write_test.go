@@ -8,23 +8,20 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// newWrite returns a write that fails the test unless it seals exactly expectedCounter, at most once.
-func newWrite(t *testing.T, expectedCounter uint64, options WriteOptions) *Write {
-	isSealed := false
-	options.Seal = func(counter uint64) (wire.Version, []byte) {
-		if isSealed || counter != expectedCounter {
-			t.Fatalf("Seal(%d) after isSealed=%t, expected one call with %d", counter, isSealed, expectedCounter)
-		}
-		isSealed = true
-		return makeVersion(max(counter, 1)), makeValue(counter)
-	}
-	return NewWrite(wire.RecordID{}, options)
+func startStoring(t *testing.T) *fixture {
+	return startFixture(t, NewStore(wire.RecordID{}, StoreOptions{Version: makeVersion(2), Value: makeValue(2)}), 5, 0)
 }
 
-func startStoring(t *testing.T) *fixture {
-	f := startFixture(t, newWrite(t, 2, WriteOptions{}), 5, 0)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3, 4, 5, 6)
-	return f
+// startQuery starts the first round of a plain write.
+func startQuery(t *testing.T, options PrepareOptions, unreachable ...int) (*fixture, *Prepare) {
+	options.AllowsShared = true
+	options.Minimum.Nonce = ownNonce
+	prepare := NewPrepare(wire.RecordID{}, options)
+	return startFixture(t, prepare, 9, 0, unreachable...), prepare
+}
+
+func makeQueryReply(counter uint64) wire.Reply {
+	return wire.Reply{Counter: counter, Promise: makeBallot(0, 0)}
 }
 
 func TestWriteCommitsAtWriteQuorum(t *testing.T) {
@@ -38,37 +35,25 @@ func TestWriteCommitsAtWriteQuorum(t *testing.T) {
 }
 
 func TestWriteIgnoresInflatedCounters(t *testing.T) {
-	f := startFixture(t, newWrite(t, 2, WriteOptions{}), 5, 0)
-	f.answer(wire.KindQuery, wire.Reply{Counter: math.MaxUint64}, 0, 1)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 2, 3, 4, 5)
-	f.checkUnanswered(wire.KindStore)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 6)
-	f.checkUnanswered(wire.KindStore, 0, 1, 2, 3, 4, 5, 6, 7, 8)
-}
-
-func TestWriteStoresNothingAtTheMaximumCounter(t *testing.T) {
-	write := newWrite(t, 1, WriteOptions{})
-	f := startFixture(t, write, 5, 0)
-	f.answer(wire.KindQuery, wire.Reply{Counter: math.MaxUint64}, 0, 1, 2, 3, 4, 5, 6)
-	f.checkDone(true)
-	f.checkUnanswered(wire.KindStore)
-	if !write.Result().IsCounterExhausted || write.MayTakeEffect() {
-		t.Errorf("result is %+v, expected IsCounterExhausted and no version", write.Result())
+	f, prepare := startQuery(t, PrepareOptions{})
+	f.answer(wire.KindQuery, makeQueryReply(math.MaxUint64), 0, 1)
+	f.answer(wire.KindQuery, makeQueryReply(1), 2, 3, 4, 5)
+	f.checkDone(false)
+	f.answer(wire.KindQuery, makeQueryReply(1), 6)
+	if result := prepare.Result(); !result.IsPromised || result.Counter != 1 {
+		t.Errorf("result is %+v, expected a ballot and counter 1", result)
 	}
 }
 
-func TestWriteStoresNothingWhileQuorumIsUnreachable(t *testing.T) {
-	write := newWrite(t, 2, WriteOptions{})
-	f := startFixture(t, write, 9, 0, 6, 7, 8)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3, 4, 5)
-	if write.MayTakeEffect() {
-		t.Fatal("the write may take effect although 3 of 9 members are unreachable")
-	}
+func TestWriteGetsNoBallotWhileQuorumIsUnreachable(t *testing.T) {
+	f, _ := startQuery(t, PrepareOptions{}, 6, 7, 8)
+	f.answer(wire.KindQuery, makeQueryReply(1), 0, 1, 2, 3, 4, 5)
+	f.checkDone(false)
 	f.unreachable.Remove(6)
 	f.tick()
 	f.tick()
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 6)
-	f.checkUnanswered(wire.KindStore, 0, 1, 2, 3, 4, 5, 6)
+	f.answer(wire.KindQuery, makeQueryReply(1), 6)
+	f.checkDone(true)
 }
 
 func TestExpiredAcknowledgementsAreRenewedWithoutValue(t *testing.T) {
@@ -108,15 +93,15 @@ func TestStalledStoreAsksItsHoldersAgain(t *testing.T) {
 }
 
 func TestStalledQueryAsksEveryMemberAgainAndCountsEachOnce(t *testing.T) {
-	f := startFixture(t, newWrite(t, 2, WriteOptions{}), 9, 0)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2)
+	f, _ := startQuery(t, PrepareOptions{})
+	f.answer(wire.KindQuery, makeQueryReply(1), 0, 1, 2)
 	f.tick()
 	f.tick()
 	f.checkUnanswered(wire.KindQuery, 0, 1, 2, 3, 4, 5, 6, 7, 8)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3, 4, 5)
-	f.checkUnanswered(wire.KindStore)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 6)
-	f.checkUnanswered(wire.KindStore, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+	f.answer(wire.KindQuery, makeQueryReply(1), 0, 1, 2, 3, 4, 5)
+	f.checkDone(false)
+	f.answer(wire.KindQuery, makeQueryReply(1), 6)
+	f.checkDone(true)
 }
 
 func TestEpochChangeDiscardsRepliesAndKeepsVersion(t *testing.T) {
@@ -131,26 +116,14 @@ func TestEpochChangeDiscardsRepliesAndKeepsVersion(t *testing.T) {
 	f.checkDone(true)
 }
 
-func TestWriteIsSupersededOnlyOnCorrectMembersWord(t *testing.T) {
-	for supersededCount, expected := range []bool{false, false, false, true} {
-		write := NewWrite(wire.RecordID{}, WriteOptions{Version: makeVersion(1), Value: makeValue(1)})
-		f := startFixture(t, write, 5, 0)
-		for member := range 7 {
-			f.answer(wire.KindStore, wire.Reply{Superseded: member < supersededCount}, member)
-		}
-		if f.checkDone(true); write.Result().IsSuperseded != expected {
-			t.Errorf("with %d superseded replies, IsSuperseded is %t", supersededCount, !expected)
-		}
-	}
-}
-
 func TestLongPendingListsRequestPruning(t *testing.T) {
 	for _, isPruned := range []bool{false, true} {
-		write := newWrite(t, 1, WriteOptions{IsPruned: isPruned})
-		f := startFixture(t, write, 5, 0)
-		f.answer(wire.KindQuery, wire.Reply{PendingCount: pruningThreshold + 1}, 0, 1, 2, 3, 4, 5, 6)
-		if write.Result().NeedsPruning == isPruned || write.MayTakeEffect() != isPruned {
-			t.Errorf("IsPruned=%t: result is %+v", isPruned, write.Result())
+		f, prepare := startQuery(t, PrepareOptions{IsPruned: isPruned})
+		reply := makeQueryReply(0)
+		reply.PendingCount = pruningThreshold + 1
+		f.answer(wire.KindQuery, reply, 0, 1, 2, 3, 4, 5, 6)
+		if result := prepare.Result(); result.NeedsPruning == isPruned || result.IsPromised != isPruned {
+			t.Errorf("IsPruned=%t: result is %+v", isPruned, result)
 		}
 	}
 }

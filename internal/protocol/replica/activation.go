@@ -45,6 +45,9 @@ func (r *Replica) keepDisputes(control *wire.ControlRequest) {
 // activatePartitions applies an Activate before it persists it. That
 // is safe because a crash in between only restores the stricter states.
 func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
+	if len(control.Partitions) == 0 && len(control.Undecided) > 0 {
+		return wire.StatusInvalid
+	}
 	if control.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}

@@ -78,6 +78,13 @@ func newBallot(round, nonce uint64) wire.RecordBallot {
 	return wire.RecordBallot{Term: testTerm, Round: round, Nonce: nonce}
 }
 
+// newBallotWrite is newWrite in the shared ballot of testTerm.
+func newBallotWrite(recordNumber int, counter uint64) write {
+	w := newWrite(recordNumber, counter)
+	w.version.RecordBallot = newBallot(0, 0)
+	return w
+}
+
 // newPlainStore returns the Store of a version of testRecord that has no request table.
 func newPlainStore(ballot wire.RecordBallot, counter uint64) wire.Request {
 	w := newWrite(0, counter)

@@ -56,6 +56,9 @@ func TestActivationWithAnUndecidedRecordNeedsNoSpace(t *testing.T) {
 
 func TestQueryReportsExactlyWhatAStoreMayHave(t *testing.T) {
 	f := startSpaceFixture(t, 16<<10, 4<<20)
+	f.sendMap(signWithBallots(t, *signMap(t, 2, withServer, nil)))
+	f.setAllFloors(testTerm)
+	f.ballot = newBallot(0, 0)
 	queryLimit := func(recordNumber int) int {
 		return int(f.call(wire.Request{Kind: wire.KindQuery, Record: newWrite(recordNumber, 1).record}).RefusedValueBytes)
 	}

@@ -62,7 +62,6 @@ func (r *Replica) Maintain(now time.Duration) error {
 	}
 	r.retention.expireVersions(now)
 	r.subscriptions.expire(now)
-	r.queues.expireTickets(now)
 	r.turns.Expire(now)
 	// Commits reach the disk with the next Store's fsync, or here if no Store came.
 	if r.syncCount.Load() == m.observedSyncCount {

@@ -65,7 +65,7 @@ func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.
 	reply.Map = clusterMap.ID()
 	reply.Control = distribution.NewReply(request, clusterMap, revocations)
 	reply.Control.BootID = r.bootID.Load()
-	reply.State = wire.StateRecovering // Revision 4 requires this constant in an Exchange reply.
+	reply.State = wire.StateRecovering // Revision 5 requires this constant in an Exchange reply.
 	return wire.StatusOK
 }
 

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file executes Query and Prepare under a map with ballots.
+// This file executes Query and Prepare.
 
 // turn is the queue's decision about a Query or a Prepare. It affects only speed.
 type turn uint8

@@ -16,14 +16,13 @@ func (f *fixture) fetch(writes ...write) *wire.Reply {
 }
 
 func TestNothingIsShownOrAcknowledgedBeforeSync(t *testing.T) {
-	f, w := startFixture(t, newOptions(t)), newWrite(0, 1)
+	f, w := startBallotFixture(t), newBallotWrite(0, 1)
 	emptySummaries := f.getSummaries()
 	first, duplicate := f.sendStore(pki.RoleClient, w), f.sendStore(pki.RoleClient, w)
 	f.commit(w)
 	requireEqual(t, "early replies", []*wire.Reply{first.reply, duplicate.reply}, []*wire.Reply{nil, nil})
 	f.requireRecord(w.record, write{})
 	requireEqual(t, "fetched version count", len(f.fetch(w).Versions), 0)
-	requireEqual(t, "counter", f.call(wire.Request{Kind: wire.KindQuery, Record: w.record}).Counter, 0)
 	requireEqual(t, "summaries", f.getSummaries(), emptySummaries)
 	requireEqual(t, "NeedsSync", f.NeedsSync(), true)
 
@@ -65,8 +64,8 @@ func TestReadDoesNotAllocate(t *testing.T) {
 }
 
 func TestCommitSupersedesLowerVersions(t *testing.T) {
-	f := startFixture(t, newOptions(t))
-	v1, v2, v3, v4, v5 := newWrite(0, 1), newWrite(0, 2), newWrite(0, 3), newWrite(0, 4), newWrite(0, 5)
+	f := startBallotFixture(t)
+	v1, v2, v3, v4, v5 := newBallotWrite(0, 1), newBallotWrite(0, 2), newBallotWrite(0, 3), newBallotWrite(0, 4), newBallotWrite(0, 5)
 	requireEqual(t, "Superseded", f.store(v4).Superseded, false)
 	requireEqual(t, "Superseded", f.store(v2).Superseded, true)
 	f.store(v5)
@@ -83,7 +82,7 @@ func TestCommitSupersedesLowerVersions(t *testing.T) {
 	for _, w := range []write{v1, v2, v3, v4, v5} {
 		requireEqual(t, "fetched value", string(f.fetch(w).Value), string(w.value))
 	}
-	reply := f.fetch(newWrite(0, 6), v3, v5, v1, v3)
+	reply := f.fetch(newBallotWrite(0, 6), v3, v5, v1, v3)
 	requireEqual(t, "fetched versions", reply.Versions, getVersions([]write{v1, v3, v5}))
 	requireEqual(t, "value version", reply.ValueVersion, v3.version)
 

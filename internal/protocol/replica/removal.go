@@ -27,6 +27,8 @@ func (r *Replica) handleRemovalStep(now time.Duration, request *wire.Request, re
 	case request.Kind == wire.KindMark:
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), MarkNumber: r.markVersions(now, p, request)}
 		return wire.StatusOK
+	case request.Control.MarkNumber == 0:
+		return wire.StatusInvalid
 	case request.Control.BootID != r.bootID.Load():
 		return wire.StatusStaleBootID
 	}

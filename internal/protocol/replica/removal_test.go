@@ -79,7 +79,9 @@ func TestRemovalsAndLaterStoresSurviveCompaction(t *testing.T) {
 				f.storeAndCommit(newWriteWithValue(100+step, 1, bytes.Repeat([]byte{1}, random.IntN(2000))))
 				isStored[number] = true
 			case choice <= 2:
-				f.call(f.markVersion(w))
+				if removal := f.markVersion(w); isStored[number] {
+					f.call(removal)
+				}
 				isStored[number] = false
 			case choice == 3:
 				expected := f.getSummaries()

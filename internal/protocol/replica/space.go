@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -12,21 +11,13 @@ import (
 // admitValue decides whether the log has space for the value of a Store. The caller holds p.mutex.
 func (r *Replica) admitValue(p *partition, role pki.Role, request *wire.Request) wire.Status {
 	priority := storage.PriorityWrite
-	// No read waits for a proposal. If it took the reserve, the write of its record would stop halfway, which blocks the record's reads.
-	isProposal := conditional.IsAuxiliary(request.Version) && p.getRecordState(request.Record) == wire.StateActive
-	if isWriteBack(role, request) && !isProposal {
+	if isWriteBack(role, request) {
 		priority = storage.PriorityRepair
 	}
 	replaced := p.committed.getVersion(request.Record).location
-	getValueBytes := func(id wire.RecordID) int { return int(p.committed.getVersion(id).location.ValueBytes) }
 	// A tombstone is encrypted, so a server can tell it only by its size.
-	switch replacedBytes := int(replaced.ValueBytes); {
-	case int64(request.GetPayloadBytes()) <= getMaxDeletionBytes(replaced):
+	if int64(request.GetPayloadBytes()) <= getMaxDeletionBytes(replaced) {
 		priority = storage.PriorityDeletion
-	case conditional.IsAuxiliary(request.Version) &&
-		2*(len(request.Value)-replacedBytes) < getValueBytes(conditional.GetRecordID(request.Record, request.Version)):
-		// The promise of any conditional write passes this test, so it must not use up the reserve of blind deletions.
-		priority = storage.PriorityPromise
 	}
 	switch err := r.log.CheckSpace(request.GetPayloadBytes(), priority); {
 	case errors.Is(err, storage.ErrDiskFull):

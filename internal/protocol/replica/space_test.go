@@ -14,6 +14,7 @@ import (
 // spaceFixture writes as a client, and remembers what was acknowledged.
 type spaceFixture struct {
 	*fixture
+	ballot       wire.RecordBallot // of the writes
 	random       *rand.Rand
 	counter      uint64
 	acknowledged map[int]write
@@ -29,6 +30,7 @@ func startSpaceFixture(t *testing.T, segmentBytes int, availableBytes int64) *sp
 func (f *spaceFixture) tryWrite(role pki.Role, recordNumber, valueBytes int) wire.Status {
 	f.counter++
 	w := newWriteWithValue(recordNumber, f.counter, bytes.Repeat([]byte{byte(f.counter)}, valueBytes))
+	w.version.RecordBallot = f.ballot
 	recorder := f.sendStore(role, w)
 	if _ = f.Sync(f.now); recorder.reply.Status == wire.StatusOK {
 		f.commit(w)
@@ -101,35 +103,6 @@ func TestDiskFullOfLiveDataServesReadsRepairsAndDeletions(t *testing.T) {
 		f.requireWrite(recordCount+1+index, 2000)
 	}
 	f.requireReadableAfterRestart()
-}
-
-func TestFullDiskAdmitsOnlyTheConditionalWritesThatFreeSpace(t *testing.T) {
-	f, recordCount := startSpaceFixture(t, 16<<10, 4<<20), 0
-	for f.tryWrite(pki.RoleRepair, recordCount, 2000) == wire.StatusOK {
-		recordCount++
-		f.maintainUntilIdle()
-	}
-	storeRegister := func(recordNumber int, register byte, valueBytes int) wire.Status {
-		f.counter++
-		w := newWriteWithValue(recordNumber, f.counter, make([]byte, valueBytes))
-		w.version.Sequence, w.version.Ballot[len(w.version.Ballot)-1] = 1, register
-		w.record[len(w.record)-1] ^= register
-		recorder := f.sendStore(pki.RoleClient, w)
-		requireNoError(t, f.Sync(f.now))
-		f.commit(w)
-		return recorder.reply.Status
-	}
-	requireEqual(t, "status of a promise", storeRegister(0, 1, 0), wire.StatusOK)
-	requireEqual(t, "status of a proposed tombstone", storeRegister(0, 2, 150), wire.StatusOK)
-	requireEqual(t, "status of a proposed value", storeRegister(1, 2, 2000), wire.StatusStorageError)
-	requireEqual(t, "status of a promise for a new record", storeRegister(recordCount+1, 1, 0), wire.StatusStorageError)
-
-	// Conditional writes that fail after their promises leave the space for blind deletions.
-	for recordNumber := range recordCount {
-		storeRegister(recordNumber, 3, 0)
-	}
-	requireEqual(t, "status of a further promise", storeRegister(0, 5, 0), wire.StatusStorageError)
-	requireEqual(t, "status of a blind deletion", f.tryWrite(pki.RoleClient, 0, 40), wire.StatusOK)
 }
 
 // Another program fills the disk before each file operation of a workload in turn.

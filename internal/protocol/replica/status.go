@@ -1,19 +1,16 @@
 package replica
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
+func (r *Replica) handleStatus(now time.Duration, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
-	control := cmp.Or(request.Control, &wire.ControlRequest{})
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
@@ -21,9 +18,6 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	reply.Control.HasSpaceForMap = reply.Control.Server.DiskFull && !reply.Control.Server.StorageFailed && r.log.HasSpaceForMetadata()
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
 	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)
-	if role == pki.RoleRepair {
-		reply.Control.Entries = r.listOpenProposals(control)
-	}
 	return wire.StatusOK
 }
 

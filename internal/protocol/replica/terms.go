@@ -30,7 +30,7 @@ func (r *Replica) handleTermsRequest(role pki.Role, request *wire.Request, reply
 		status = r.advanceTerms(request.Advance.Terms)
 	case request.Kind == wire.KindSetFloor && request.SetFloor != nil:
 		partitions = listPartitions(request.SetFloor.Terms)
-		status = r.setFloors(role, request.SetFloor)
+		status = r.setFloors(request.SetFloor)
 	}
 	if status == wire.StatusOK {
 		reply.Terms = r.reportTerms(partitions)
@@ -108,11 +108,8 @@ func (r *Replica) advanceTerms(terms []wire.PartitionTerm) wire.Status {
 	return wire.StatusOK
 }
 
-func (r *Replica) setFloors(role pki.Role, request *wire.SetFloorRequest) wire.Status {
-	// Before it activates ballots, the administrator sets the first floors, so that writes continue without a pause.
-	isLaterTerm := func(floor wire.PartitionTerm) bool { return floor.Term > wire.FirstTerm }
-	isFirstFloor := role == pki.RoleAdmin && !slices.ContainsFunc(request.Terms, isLaterTerm)
-	if !r.Map().UsesBallots() && !isFirstFloor {
+func (r *Replica) setFloors(request *wire.SetFloorRequest) wire.Status {
+	if !r.Map().UsesBallots() {
 		return wire.StatusInvalid
 	}
 	if request.BootID != r.bootID.Load() {

@@ -87,13 +87,12 @@ func TestPromisesSurviveAMapChangeButNotALeaveOfTheGroup(t *testing.T) {
 
 func TestServerWithoutBallotsRefusesTheirRequests(t *testing.T) {
 	f := startFixture(t, newOptions(t))
-	for _, request := range []wire.Request{
-		newPrepare(1), newPlainStore(newBallot(0, 0), 1), toInstall(newPlainStore(wire.RecordBallot{}, 1)),
-		newAdvance(2), newSetFloor(f.getBootID(), 2),
-	} {
+	for _, request := range []wire.Request{newQuery(1), newPrepare(1), newPlainStore(newBallot(0, 0), 1)} {
+		f.requireStatus(pki.RoleAdmin, request, wire.StatusNoFloor)
+	}
+	for _, request := range []wire.Request{newAdvance(2), newSetFloor(f.getBootID(), wire.FirstTerm)} {
 		f.requireStatus(pki.RoleAdmin, request, wire.StatusInvalid)
 	}
-	f.requireStatus(pki.RoleRepair, newSetFloor(f.getBootID(), wire.FirstTerm), wire.StatusInvalid)
 }
 
 func (f *fixture) getMetadataFormat() int {
@@ -103,19 +102,18 @@ func (f *fixture) getMetadataFormat() int {
 	return stored.FormatVersion
 }
 
-func TestFirstFloorTakesEffectAtTheActivation(t *testing.T) {
+func TestActivationKeepsEarlierVersionsAndRefusesFurtherOnes(t *testing.T) {
 	f := startFixture(t, newOptions(t))
 	f.requireTerm(wire.TermKept, wire.FirstTerm, 0)
-	f.requireStatus(pki.RoleAdmin, newSetFloor(f.getBootID(), wire.FirstTerm), wire.StatusOK)
 	earlier := newPlainStore(wire.RecordBallot{}, 1)
 	f.completeWrite(earlier)
 	requireEqual(t, "metadata format before the activation", f.getMetadataFormat(), 2)
 
 	f.sendMap(signWithBallots(t, *signMap(t, 2, withServer, nil)))
 	requireEqual(t, "metadata format", f.getMetadataFormat(), 3)
+	f.setAllFloors(wire.FirstTerm)
 	f.requirePayload(earlier)
 	f.requirePreempted(newPlainStore(wire.RecordBallot{}, 2))
-	f.requireStatus(pki.RoleClient, wire.Request{Kind: wire.KindAnnounce, Queue: &wire.QueueRequest{}}, wire.StatusInvalid)
 	f.completeWrite(newPlainStore(f.callAsClient(newQuery(1)).Promise, 2))
 }
 

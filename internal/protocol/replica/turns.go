@@ -66,8 +66,6 @@ func (r *Replica) inspectQueuedRecord(role pki.Role, request *wire.Request) (sta
 	switch {
 	case status != wire.StatusOK:
 		return state, status
-	case !r.Map().UsesBallots():
-		return state, wire.StatusInvalid
 	case !p.acceptor.HasFloor():
 		return state, wire.StatusNoFloor
 	}

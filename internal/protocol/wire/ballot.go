@@ -7,9 +7,6 @@ import (
 	"math"
 )
 
-// BallotRevision is the first revision that has ballots, terms and request tables.
-const BallotRevision Revision = 5
-
 // RecordBallot orders the attempts to write one record (docs/protocol.md).
 // Only versions from before the activation of ballots have the zero RecordBallot.
 type RecordBallot struct {
@@ -103,30 +100,4 @@ func (r *Request) GetTableLimit() int {
 	default:
 		return 0
 	}
-}
-
-// HasBallots reports whether r names a version with a RecordBallot. No correct server sends one under a map without
-// ballots. A client must then drop r, because a member of an earlier revision could not decode a Fetch of that version.
-func (r *Reply) HasBallots() bool {
-	if hasBallots(r.Committed, r.ValueVersion) || hasBallots(r.Versions...) {
-		return true
-	}
-	if r.Control != nil {
-		for index := range r.Control.Entries {
-			entry := &r.Control.Entries[index]
-			if hasBallots(entry.Committed) || hasBallots(entry.Pending...) || hasBallots(entry.Marked...) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func hasBallots(versions ...Version) bool {
-	for index := range versions {
-		if !versions[index].RecordBallot.IsZero() {
-			return true
-		}
-	}
-	return false
 }

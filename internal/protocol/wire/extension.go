@@ -1,7 +1,6 @@
 package wire
 
-// Revision 5 adds optional fields, which follow the header of a frame whose kind has extensionFlag.
-// A frame without any has the bytes of revision 4, so a cluster without ballots may mix both revisions.
+// Optional fields follow the header of a frame whose kind has extensionFlag.
 
 const extensionFlag = 0x40
 

@@ -48,14 +48,3 @@ func (c *codec) codePosition(p *DiskPosition) {
 		c.fail("disk position is present and has opening ID 0")
 	}
 }
-
-// codeDiskIDs codes the last fields of a Status request, which are absent if both are zero.
-func (c *codec) codeDiskIDs(r *ControlRequest) {
-	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && r.OldDirectoryID|r.AcceptedOpeningID == 0) {
-		return
-	}
-	c.codeUint64(&r.OldDirectoryID)
-	if c.codeUint64(&r.AcceptedOpeningID); r.OldDirectoryID|r.AcceptedOpeningID == 0 {
-		c.fail("old directory ID and accepted opening ID are present and 0")
-	}
-}

@@ -12,7 +12,7 @@ type Revision uint8
 
 // This release speaks the revisions from OldestRevision to NewestRevision.
 const (
-	OldestRevision Revision = 4
+	OldestRevision Revision = 5
 	NewestRevision Revision = 5
 )
 

@@ -3,7 +3,7 @@ package wire
 import "testing"
 
 func TestProtocolsNameTheirRevisions(t *testing.T) {
-	for protocol, expected := range map[string]Revision{"maskstore/4": 4, "maskstore/3": 0, "maskstore/1": 0, "": 0} {
+	for protocol, expected := range map[string]Revision{"maskstore/5": 5, "maskstore/4": 0, "maskstore/1": 0, "": 0} {
 		if revision, isKnown := ParseProtocol(protocol); revision != expected || isKnown != (expected != 0) {
 			t.Errorf("protocol %q has revision %d, expected %d", protocol, revision, expected)
 		}

@@ -59,7 +59,6 @@ type Agent struct {
 	roster    ownership.Roster
 	openRound *summaryRound
 	lastRound *summaryRound // the latest that has begun, until it ends
-	proposals proposalTracker
 	forkFence forkFence
 	terms     *terms.Keeper // that of the last map with ballots, or nil
 	// usesOnlyActiveSources is set in a command, which has no saved positions and so cannot detect an old disk.
@@ -88,11 +87,10 @@ type watch struct {
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 
-	openProposals []wire.ListEntry // of the last poll
-	pace          task.Pacer       // of anti-entropy
-	backlog       backlogEstimate  // of the latest anti-entropy sweep
-	isRepairing   bool
-	removalQueue  removalQueue
+	pace         task.Pacer      // of anti-entropy
+	backlog      backlogEstimate // of the latest anti-entropy sweep
+	isRepairing  bool
+	removalQueue removalQueue
 }
 
 // New returns an agent that does nothing until Run.
@@ -160,7 +158,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 		offeredVersion := a.env.Store().Revocations().GetVersion()
 		reply, err := a.pollAndCheckDisk(server, watch)
 		if err == nil {
-			watch.status, watch.mapID, watch.openProposals = &reply.Control.Server, reply.Map, reply.Control.Entries
+			watch.status, watch.mapID = &reply.Control.Server, reply.Map
 			if a.updateCatchUp(watch, server, reply); watch.catchUp != nil {
 				watch.catchUp.deliveredVersion = offeredVersion
 			}
@@ -169,7 +167,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 			if (watch.status != nil || errors.Is(err, distribution.ErrInvalidUpdate)) && a.env.Err() == nil {
 				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)
 			}
-			watch.status, watch.openProposals = nil, nil
+			watch.status = nil
 		}
 		if errors.Is(err, distribution.ErrInvalidUpdate) {
 			task.Sleep(a.env, maxRetryDelay) // Verifying a forged document of megabytes delays every other task.

@@ -28,9 +28,6 @@ var errNoProgress = errors.New("the summaries differ but the listings do not")
 func (a *Agent) runAntiEntropy() {
 	var sweepNumber uint64
 	for task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random())); a.env.Err() == nil; {
-		if clusterMap := a.env.Store().Map(); !clusterMap.UsesBallots() {
-			a.sweepOpenProposals(clusterMap)
-		}
 		sweepNumber++
 		a.sweepPartitions(a.env.Store().Map(), ownership.GetSweepRankLimit(sweepNumber))
 		task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random()))
@@ -135,9 +132,6 @@ func (r *serverRepair) repairPartition(partition uint32, backlog *backlogEstimat
 func (r *serverRepair) repairRecord(found verdict.Difference) error {
 	r.watch.pace.Wait(r.agent.env)
 	version, err := r.CopyRecord(found.Record)
-	if err == nil && !r.ClusterMap.UsesBallots() {
-		version, err = r.SpreadPartialWrites(found, version)
-	}
 	if err != nil {
 		return err
 	}

@@ -254,9 +254,7 @@ func (p *catchUpPass) catchUpRecord(pager *scan.Pager, hasActiveSources bool, fo
 	}
 	p.needsRecoveringSources = p.needsRecoveringSources || triesActiveSources
 	// The read may have missed replies that the listings had. Recovering sources never exclude a vouched version.
-	if !p.ClusterMap.UsesBallots() {
-		err = p.StoreVouchedVersions(found, result.Version)
-	} else if rule.RecoveringSources && slices.ContainsFunc(found.Vouched, result.Version.Less) {
+	if rule.RecoveringSources && slices.ContainsFunc(found.Vouched, result.Version.Less) {
 		result, err = p.adoptVouchedVersion(found, rule, timeout)
 	}
 	if err != nil {
@@ -293,10 +291,7 @@ func (p *catchUpPass) commitResult(found verdict.Difference, result register.Rea
 			return err
 		}
 	}
-	if err := p.StoreResult(found.Record, result); err != nil || result.Version.IsZero() || p.ClusterMap.UsesBallots() {
-		return err
-	}
-	return p.ConfirmCommit(p.ClusterMap, p.Target, found.Record, result.Version)
+	return p.StoreResult(found.Record, result)
 }
 
 // checkTargetComplete returns errDroppedVersion if the record is incomplete on the target. A complete

@@ -13,17 +13,12 @@ import (
 
 const heartbeatInterval = 500 * time.Millisecond
 
-// runHeartbeats keeps a.roster current. Only a map with ballots shows that every server can decode a Heartbeat.
+// runHeartbeats keeps a.roster current.
 func (a *Agent) runHeartbeats() {
-	var id wire.AgentID
+	id := wire.AgentID(a.env.Random())
 	for a.env.Err() == nil {
 		nextAt := a.env.Now() + heartbeatInterval
-		if clusterMap := a.env.Store().Map(); clusterMap.UsesBallots() {
-			if id == 0 {
-				id = wire.AgentID(a.env.Random())
-			}
-			a.exchangeHeartbeats(clusterMap, id)
-		}
+		a.exchangeHeartbeats(a.env.Store().Map(), id)
 		task.Sleep(a.env, nextAt-a.env.Now())
 	}
 }

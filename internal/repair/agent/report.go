@@ -52,7 +52,7 @@ func (a *Agent) GetReport() Report {
 		if watch.status == nil {
 			continue
 		}
-		if count := watch.backlog.countRemainingRecords(); count > 0 && a.env.Store().Map().UsesBallots() {
+		if count := watch.backlog.countRemainingRecords(); count > 0 {
 			report.Backlog[server.ID] = count
 		}
 		for _, record := range watch.status.Undecided {

@@ -80,8 +80,8 @@ func (a *abandonedWrites) readRecord() (result register.ReadResult) {
 	return result
 }
 
-func TestRemovedWriteReplacesNoConditionalWrite(t *testing.T) {
-	f := startFixtureWithoutBallots(t, 1, 1)
+func TestAbandonedWriteReplacesNoConditionalWrite(t *testing.T) {
+	f := startFixture(t, 1, 1)
 	client := f.openClient(f.ClientConfigPath())
 	first, err := client.Put(t.Context(), "allergies", []byte("none"))
 	f.requireSuccess(err)
@@ -95,7 +95,6 @@ func TestRemovedWriteReplacesNoConditionalWrite(t *testing.T) {
 	}
 	_, err = client.PutIf(t.Context(), "allergies", first, []byte("penicillin"))
 	f.requireSuccess(err)
-	writes.waitUntilRemoved(len(holders))
 
 	for _, liar := range liars {
 		f.startLiar(liar, "false-commit")

@@ -40,11 +40,6 @@ func startFixture(t *testing.T, partitionCount, agentCount int) fixture {
 	return startFixtureWithOptions(t, devcluster.Options{PartitionCount: partitionCount, RepairAgentCount: agentCount})
 }
 
-// startFixtureWithoutBallots is for tests of auxiliary registers.
-func startFixtureWithoutBallots(t *testing.T, partitionCount, agentCount int) fixture {
-	return startFixtureWithOptions(t, devcluster.Options{PartitionCount: partitionCount, RepairAgentCount: agentCount, OmitsBallots: true})
-}
-
 func startFixtureWithOptions(t *testing.T, options devcluster.Options) fixture {
 	t.Parallel()
 	return fixture{t, clustertest.Start(t, options)}
@@ -240,12 +235,10 @@ func checkRecording(ctx context.Context, plan *load.Plan, recording load.Recordi
 	return nil
 }
 
-// placeInSharedBallot returns version in a shared ballot that the first server admits, if the cluster has ballots.
+// placeInSharedBallot returns version in a shared ballot that the first server admits.
 func (f fixture) placeInSharedBallot(connection *daemon.Connection, record wire.RecordID, version wire.Version) wire.Version {
-	if f.Map().UsesBallots() {
-		reply, err := callServer(connection, f.Servers[0], wire.Request{Kind: wire.KindPrepare, Record: record, Cursor: wire.MaxVersion})
-		f.requireSuccess(err)
-		version.RecordBallot = wire.RecordBallot{Term: reply.Promise.Term, Round: reply.Promise.Round + 1}
-	}
+	reply, err := callServer(connection, f.Servers[0], wire.Request{Kind: wire.KindPrepare, Record: record, Cursor: wire.MaxVersion})
+	f.requireSuccess(err)
+	version.RecordBallot = wire.RecordBallot{Term: reply.Promise.Term, Round: reply.Promise.Round + 1}
 	return version
 }

@@ -141,10 +141,6 @@ func describeCopies(connection *daemon.Connection, servers []*devcluster.Process
 
 func TestServersRecoverUnderLoad(t *testing.T) { testRecoveryUnderLoad(t, startFixture(t, 64, 2)) }
 
-func TestServersWithoutBallotsRecoverUnderLoad(t *testing.T) {
-	testRecoveryUnderLoad(t, startFixtureWithoutBallots(t, 64, 2))
-}
-
 func testRecoveryUnderLoad(t *testing.T, f fixture) {
 	connection, _ := f.connectAdmin()
 	restarted, wiped, restored := f.Servers[0], f.Servers[1], f.Servers[2]
@@ -265,7 +261,6 @@ func TestAntiEntropyCompletesWriteAndNamesOnlyLiars(t *testing.T) {
 	t.Parallel()
 	// With ballots, anti-entropy completes only a write that too few members exclude.
 	t.Run("with ballots", func(t *testing.T) { testAntiEntropy(startFixture(t, 8, 1), 5) })
-	t.Run("without ballots", func(t *testing.T) { testAntiEntropy(startFixtureWithoutBallots(t, 8, 1), 4) })
 }
 
 func testAntiEntropy(f fixture, holderCount int) {

@@ -2,7 +2,6 @@ package daemon_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +18,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
 	transportserver "pickett.example/maskstore/internal/transport/server"
@@ -136,35 +135,17 @@ func TestUndecidedRecordBlocksOnlyItselfUntilSettled(t *testing.T) {
 }
 
 func TestSettleEndsAnInterruptedCreation(t *testing.T) {
-	f := startFixtureWithoutBallots(t, 1, 1)
-	connection, admin := f.connectAdmin()
-	keyring, err := admin.LoadKeyring(f.Map())
-	f.requireSuccess(err)
-	record := keyring.GetRecordID(undecidedKey)
-	const promiseRegisterNumber = 3 // of the slot that follows an absent record
-	promise := wire.Version{Counter: 1, Sequence: 1, Ballot: wire.Ballot{2: 1, 15: promiseRegisterNumber}, Digest: sha256.Sum256([]byte{1})}
-	for _, process := range f.Servers[:2] {
-		request := wire.Request{Kind: wire.KindStore, Record: conditional.GetRecordID(record, promise), Version: promise, Value: []byte{1}}
-		_, err := callServer(connection, process, request)
-		f.requireSuccess(err)
-	}
+	f := startFixture(t, 1, 1)
+	record := f.storeDirectly(undecidedKey, "interrupted", f.Servers[:2]...)
 	f.killServers(f.Servers...)
 	f.startServers(f.Servers[:7]...)
+	f.listCandidates(record)
+	if output := f.runAdminCommand("settle", record.String(), "--delete"); !strings.Contains(output, "has version") {
+		t.Fatalf("settle printed %q, expected the version of a tombstone", output)
+	}
 	client := f.openClient(f.ClientConfigPath())
-	f.waitUntil(func() error {
-		_, err := client.Put(f.Context(), "neighbor", nil)
-		return err
-	})
-
-	promiseID := conditional.GetRecordID(record, promise).String()
-	if output, err := f.newAdminCommand("settle", promiseID, "--delete").CombinedOutput(); err == nil || !strings.Contains(string(output), "--key") {
-		t.Fatalf("settle of the register's ID returned %v and printed %q, expected a request for the key", err, output)
-	}
-	if output := f.runAdminCommand("settle", "--key", undecidedKey, "--delete"); !strings.Contains(output, "has version 1-0-") {
-		t.Fatalf("settle printed %q, expected a later slot of the absent record's chain", output)
-	}
 	deleted, _ := client.Get(f.Context(), undecidedKey) // It fails with the tombstone's version.
-	_, err = client.PutIf(f.Context(), undecidedKey, deleted.Version, []byte("created"))
+	_, err := client.PutIf(f.Context(), undecidedKey, deleted.Version, []byte("created"))
 	f.requireSuccess(err)
 	f.requireValue(client, undecidedKey, "created")
 }
@@ -175,7 +156,7 @@ func TestSettleOfAForgedRegisterWritesNothing(t *testing.T) {
 	connection, admin := f.connectAdmin()
 	keyring, err := admin.LoadKeyring(f.Map())
 	f.requireSuccess(err)
-	promiseID, _ := conditional.GetPairIDs(keyring.GetRecordID(undecidedKey), wire.Version{})
+	promiseID := auxiliary.ListRelatedIDs(keyring.GetRecordID(undecidedKey))[2]
 	version, stored := keyring.Seal(promiseID, 1, 1, envelope.Plaintext{Key: undecidedKey, Writer: "forger"})
 	version = f.placeInSharedBallot(connection, promiseID, version)
 	for _, process := range f.Servers[:2] {

@@ -35,7 +35,6 @@ func GetTransferTimeout(valueBytes int) time.Duration {
 
 var (
 	errUnresponsive = errors.New("too many requests are unanswered")
-	errEarlyBallot  = errors.New("reply has a version with a ballot, although the cluster map has not activated ballots")
 )
 
 // Caller sends requests to servers and tracks which of them respond. Its methods run in tasks of its Environment.
@@ -98,16 +97,10 @@ func (c *Caller) getPeer(serverID string) *peer {
 // send calls done with a reply whose status is wire.StatusOK, or with an error.
 // It may call done before it returns.
 func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
-	if request.Command != nil && !c.env.Store().Map().UsesBallots() {
-		request = translateToRevision4(request)
-	}
 	peer, now := c.getPeer(server.ID), c.env.Now()
 	finish := func(reply *wire.Reply, err error) {
 		if err == nil {
 			err = validateReply(request, reply)
-		}
-		if err == nil && !c.env.Store().Map().UsesBallots() && reply.HasBallots() {
-			err = errEarlyBallot
 		}
 		if err == nil && c.CheckReply != nil {
 			err = c.CheckReply(server, reply)

@@ -26,12 +26,9 @@ func NewStoreRequest(clusterMap *cluster.Map, record wire.RecordID, stored Copy)
 }
 
 // NewInstallRequest returns the request that copies a stable version to a server, whatever the server has promised.
-// Without ballots that is a Store, which leaves the version pending.
 func NewInstallRequest(clusterMap *cluster.Map, record wire.RecordID, stable Copy) *wire.Request {
 	request := NewStoreRequest(clusterMap, record, stable)
-	if clusterMap.UsesBallots() {
-		request.Kind = wire.KindInstall
-	}
+	request.Kind = wire.KindInstall
 	return request
 }
 

@@ -23,8 +23,6 @@ type Environment interface {
 	Send(server cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error))
 	// Read runs a register read and blocks the calling task for at most timeout.
 	Read(record wire.RecordID, options register.ReadOptions, timeout time.Duration) (register.ReadResult, error)
-	// Write runs a register write of a given version, likewise.
-	Write(record wire.RecordID, options register.WriteOptions, timeout time.Duration) (register.WriteResult, error)
 	// Evidence returns what the reads and connections of this host have shown about each server.
 	Evidence() []engine.Evidence
 }

@@ -33,7 +33,7 @@ func (c *Caller) PollServer(server cluster.Server) (*wire.Reply, error) {
 		peer.needsAdmission = status.NeedsAdmission
 		peer.lacksData = counts.ActiveCount == 0 && counts.RecoveringCount == 0
 	}
-	if err == nil && status.NeedsAdmission && c.env.Store().Map().UsesEndorsements() {
+	if err == nil && status.NeedsAdmission {
 		c.requestAdmission(server, status.Control.BootID)
 	}
 	return status, err

@@ -18,7 +18,6 @@ import (
 type Network interface {
 	Enqueue(server cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*rpc.Peer, error)
 	Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error)
-	Write(ctx context.Context, record wire.RecordID, options register.WriteOptions) (register.WriteResult, error)
 	Evidence() []engine.Evidence
 }
 
@@ -88,12 +87,6 @@ func (e *LiveEnvironment) sendBatch(enqueueAll func()) {
 // Read implements Environment.
 func (e *LiveEnvironment) Read(record wire.RecordID, options register.ReadOptions, timeout time.Duration) (result register.ReadResult, err error) {
 	e.runWithTimeout(timeout, func(ctx context.Context) { result, err = e.network.Read(ctx, record, options) })
-	return result, err
-}
-
-// Write implements Environment.
-func (e *LiveEnvironment) Write(record wire.RecordID, options register.WriteOptions, timeout time.Duration) (result register.WriteResult, err error) {
-	e.runWithTimeout(timeout, func(ctx context.Context) { result, err = e.network.Write(ctx, record, options) })
 	return result, err
 }
 

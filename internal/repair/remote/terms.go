@@ -49,10 +49,7 @@ func validateTermsReply(request *wire.Request, reply *wire.Reply) error {
 
 // FindPartitionsWithoutFloors reports, for each partition, whether fewer members than a write quorum confirm a floor.
 func (c *Caller) FindPartitionsWithoutFloors(clusterMap *cluster.Map) (lacksFloors []bool) {
-	lacksFloors = slices.Repeat([]bool{clusterMap.UsesBallots()}, clusterMap.PartitionCount)
-	if !clusterMap.UsesBallots() {
-		return lacksFloors
-	}
+	lacksFloors = slices.Repeat([]bool{true}, clusterMap.PartitionCount)
 	floorCounts := make([]int, clusterMap.PartitionCount)
 	isOpen := func(partition uint32) bool { return lacksFloors[partition] }
 	c.visitPartitionBatches(clusterMap, clusterMap.Servers, isOpen, func(server cluster.Server, partitions []uint32) error {

@@ -121,9 +121,6 @@ func (c *Copier) StoreResult(record wire.RecordID, result register.ReadResult) e
 	if err := c.uploadCopy(remote.NewInstallRequest(c.ClusterMap, record, remote.NewCopy(result))); err != nil {
 		return err
 	}
-	if !c.ClusterMap.UsesBallots() {
-		c.SendCommit(c.ClusterMap, c.Target, record, result.Version)
-	}
 	return nil
 }
 

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -60,41 +58,20 @@ func StoreSealedValue(t *testing.T, connection *coordinator.Coordinator, id wire
 	}
 }
 
-// KilledProposer is the conditional.Environment of a process that is killed before it writes Record.
-type KilledProposer struct {
-	conditional.Environment // nil; an uncontended proposal needs no other method
-	Cluster                 *Fixture
-	Record                  wire.RecordID
-}
-
-// Now returns the real time.
-func (p KilledProposer) Now() time.Time { return time.Now() }
-
-// Random returns a constant.
-func (p KilledProposer) Random() uint64 { return 1 }
-
-// Read reads from the cluster.
-func (p KilledProposer) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
-	return p.Cluster.Connection.Coordinator.Read(p.Cluster.t.Context(), id, options)
-}
-
-// Write fails for p.Record.
-func (p KilledProposer) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	if id == p.Record {
-		return register.WriteResult{}, ErrKilled
-	}
-	return p.Cluster.Connection.Coordinator.Write(p.Cluster.t.Context(), id, options)
-}
-
-// AbandonProposal leaves a value that no read returns, and that the patient's next conditional write completes.
-func (c *Fixture) AbandonProposal(patient int, code string) {
-	key := FormatKey(patient)
-	current, err := c.Connection.Records.Read(c.t.Context(), key)
-	RequireNoError(c.t, err)
+// AbandonProposal leaves an interrupted write of the patient's record on holderCount members.
+func (c *Fixture) AbandonProposal(patient int, code string, holderCount int) {
+	key, connection := FormatKey(patient), c.Connection.Coordinator
 	id, value := c.Connection.Keyring.GetRecordID(key), EncodeEntries([]ClientEntry{NewClientEntry(code, code)}, true)
-	_, stored, err := c.Connection.Keyring.SealVersion(nil, id, conditional.GetSuccessor(current.Version), envelope.Plaintext{Key: key, Value: value})
+	prepared, err := connection.Prepare(c.t.Context(), id, register.PrepareOptions{Minimum: wire.RecordBallot{Nonce: 1}})
 	RequireNoError(c.t, err)
-	if _, err := conditional.Replace(KilledProposer{Cluster: c, Record: id}, id, current.Version, stored); err == nil {
-		c.t.Fatal("Replace succeeded, expected an unknown outcome")
+	version, stored, err := c.Connection.Keyring.SealVersion(nil, id, prepared.Base.Version.NextSlot(), envelope.Plaintext{Key: key, Value: value})
+	RequireNoError(c.t, err)
+	version.RecordBallot = prepared.Ballot
+	clusterMap := connection.Map()
+	for _, index := range clusterMap.GetGroup(clusterMap.GetPartition(id))[:holderCount] {
+		request := &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: id, Version: version, Value: stored}
+		if reply, err := connection.Call(c.t.Context(), clusterMap.Servers[index], request); err != nil || reply.Status != wire.StatusOK {
+			c.t.Fatalf("Store returned %+v and %v, expected an acknowledgement", reply, err)
+		}
 	}
 }

@@ -32,12 +32,6 @@ func StartCluster(t *testing.T, faults int) *Fixture {
 	return startCluster(t, devcluster.Options{Faults: &faults, PartitionCount: 64})
 }
 
-// StartClusterWithoutBallots is StartCluster for tests of proposals in auxiliary registers.
-func StartClusterWithoutBallots(t *testing.T, faults int) *Fixture {
-	t.Helper()
-	return startCluster(t, devcluster.Options{Faults: &faults, PartitionCount: 64, OmitsBallots: true})
-}
-
 func startCluster(t *testing.T, options devcluster.Options) *Fixture {
 	t.Helper()
 	c := &Fixture{t: t, Processes: clustertest.Start(t, options)}

@@ -7,7 +7,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -42,12 +41,12 @@ func (s *MemoryStore) Read(ctx context.Context, key string) (records.Record, err
 
 // Replace is a conditional write.
 func (s *MemoryStore) Replace(_ context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	successor := conditional.GetSuccessor(base)
+	successor := base.NextSlot()
 	write := func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.Records[plaintext.Key].Version != base {
-			return conditional.ErrConflict
+			return records.ErrConflict
 		}
 		s.Records[plaintext.Key], s.LastSlots[plaintext.Key] = records.Record{Version: successor, Plaintext: plaintext}, successor
 		return nil
@@ -80,7 +79,7 @@ func UpdateByReplace(ctx context.Context, s bulk.RecordStore, key string, change
 		if record.Key = key; err == nil {
 			record.Version, err = s.Replace(ctx, record.Version, record.Plaintext)
 		}
-		if !errors.Is(err, conditional.ErrConflict) {
+		if !errors.Is(err, records.ErrConflict) {
 			return record, err
 		}
 	}
@@ -93,7 +92,7 @@ func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []by
 	current := s.Records[key]
 	next := records.Record{Version: wire.Version{Counter: current.Version.Counter + 1, UnixNano: 1}}
 	if !isBlind {
-		next.Version, next.Provenance = conditional.GetSuccessor(current.Version), current.Provenance
+		next.Version, next.Provenance = current.Version.NextSlot(), current.Provenance
 		s.LastSlots[key] = next.Version
 	}
 	next.Key, next.Writer, next.Value = key, "clinician", change(current.Value)
@@ -102,23 +101,10 @@ func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []by
 	}
 }
 
-// UsesBallots returns false.
-func (s *MemoryStore) UsesBallots() bool { return false }
-
 // FenceRecord only returns the record's version, because no write of a MemoryStore stays unfinished.
 func (s *MemoryStore) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	record, err := s.Read(ctx, key)
 	return record.Version, err
-}
-
-// IsSlotPromised returns false, because a MemoryStore has no auxiliary registers.
-func (s *MemoryStore) IsSlotPromised(context.Context, string, wire.Version) (bool, error) {
-	return false, nil
-}
-
-// ReadOpenProposal finds none, because a MemoryStore has no auxiliary registers.
-func (s *MemoryStore) ReadOpenProposal(context.Context, string, wire.Version) (records.Record, error) {
-	return records.Record{}, nil
 }
 
 // RestoreValue equals Replace, because a MemoryStore has no request IDs.

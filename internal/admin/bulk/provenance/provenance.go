@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -157,7 +156,7 @@ func (p Provenance) GetSequence() uint64 {
 
 // AttachToSuccessor returns plaintext with p as its provenance, for a write that replaces base.
 func (p Provenance) AttachToSuccessor(plaintext envelope.Plaintext, base wire.Version) envelope.Plaintext {
-	p.sequence = conditional.GetSuccessor(base).Sequence
+	p.sequence = base.NextSlot().Sequence
 	return p.AttachTo(plaintext)
 }
 

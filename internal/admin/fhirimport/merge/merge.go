@@ -21,7 +21,6 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -78,7 +77,7 @@ type Input struct {
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
 	GetOtherLedgers func() map[string]Ledger     // of this list, by source
-	IsSlotUnused    func(slot wire.Version) bool // see conditional.IsSlotUnused
+	IsSlotUnused    func(slot wire.Version) bool // see records.Store.IsSlotUnused
 }
 
 // Action is what a merge does to an entry.
@@ -232,7 +231,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	for _, intent := range m.Ledger.Intents {
 		writeID = max(writeID, intent.WriteID)
 	}
-	next := conditional.GetSuccessor(m.Version)
+	next := m.Version.NextSlot()
 	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
 	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
 		m.ConfirmsLedger && m.isAheadOfLedger()

@@ -12,7 +12,6 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -58,9 +57,7 @@ func (l *testList) applyChanges(t *testing.T, source string, changes ...Change) 
 		t.Fatal("the merge changed its input, or gave two results")
 	}
 	if l.ledgers[source] = result.Ledger; result.Record != nil {
-		l.version, l.record, l.ledgers[source] = conditional.GetSuccessor(
-			l.version,
-		), *result.Record, result.Ledger.CommitIntent()
+		l.version, l.record, l.ledgers[source] = l.version.NextSlot(), *result.Record, result.Ledger.CommitIntent()
 	}
 	if repeated := ApplyChanges(getInput()); repeated.Record != nil ||
 		!reflect.DeepEqual(repeated.Ledger.Conflicts, result.Ledger.Conflicts) {

@@ -4,20 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/clustertest"
 )
 
 // The record is a JSON array. Each write adds an entry of its own, so no two writes store the same value.
@@ -54,8 +52,7 @@ type listHistory struct {
 	handoverCounts              map[string]int
 	conflictCount, unknownCount int
 
-	writeCount  atomic.Int64 // of successful writes
-	usesBallots atomic.Bool  // the previous release can make no further write
+	writeCount atomic.Int64 // of successful writes
 }
 
 // addCall records a call that has just returned err. Any error but ErrUnavailable leaves its outcome unknown.
@@ -123,99 +120,48 @@ func (h *listHistory) writeOnce(ctx context.Context, client *maskstore.Client, r
 	return err == nil
 }
 
-// Clients of both releases edit one record at once, and some of each are interrupted.
-func TestConditionalWritesOfTwoReleasesAreLinearizable(t *testing.T) {
-	runForEachRelease(t, compatibleReleases, testConditionalWritesAreLinearizable)
-}
+// minHandoverCount shows that the releases have competed.
+const minHandoverCount = 5
 
-func testConditionalWritesAreLinearizable(t *testing.T, r release) {
-	t.Parallel()
-	previousBinary := r.buildBinary(t)
-	for _, previousServerCount := range []int{6, 3, 0} {
-		t.Run(fmt.Sprintf("%d of 6 servers run the previous release", previousServerCount), func(t *testing.T) {
-			f, _ := unpackRelease(t, r)
-			f.startReleasedServers(previousBinary, previousServerCount)
-			requireNoError(t, f.Gateway.StartCommand(previousBinary, "gateway", "--config", f.Gateway.ConfigPath))
-			requireNoError(t, errors.Join(f.Start(f.ctx), f.WaitUntilActive(f.ctx)))
-			f.checkHistory(f.runEditors(previousBinary, func(*listHistory) {}))
-		})
-	}
-}
-
-// runEditors runs the editors until each has made its writes, and runConcurrently has returned.
-func (f *fixture) runEditors(previousBinary string, runConcurrently func(*listHistory)) *listHistory {
-	h := &listHistory{handoverCounts: map[string]int{}}
+// checkHistory ends the history with a read.
+func (f *fixture) checkHistory(h *listHistory) {
 	reader := f.openClient(f.ClientConfigPath())
 	defer reader.Close()
-	_, err := reader.Put(f.ctx, sharedKey, []byte(initialValue))
-	requireNoError(f.t, err)
-
-	var editing, killing sync.WaitGroup
-	var mayStop atomic.Bool
-	workerCount := 0
-	startWorker := func(release string, writeCount int, write func(random *rand.Rand, entry string) bool) {
-		workerCount++
-		name, random := fmt.Sprint(release, workerCount), rand.New(rand.NewPCG(1, uint64(workerCount)))
-		editing.Go(func() {
-			for attempt := 0; (writeCount > 0 || !mayStop.Load()) && clock.Sleep(f.ctx, time.Duration(random.Int64N(30e6))); attempt++ {
-				if write(random, fmt.Sprint(name, "-", attempt)) {
-					h.writeCount.Add(1)
-					writeCount--
-				} else if release == "previous" && h.usesBallots.Load() {
-					writeCount = 0
-				}
-			}
-		})
-	}
-	startEditor := func(release string, writeCount int, e editor) {
-		startWorker(release, writeCount, func(_ *rand.Rand, entry string) bool { return h.editOnce(f.ctx, e, release, entry) })
-	}
-	startEditor("previous", 3, commandEditor{previousBinary, f.ClientConfigPath(), filepath.Join(f.t.TempDir(), "version")})
-	startEditor("current", 3, commandEditor{
-		clustertest.BuildBinary(f.t, "maskstore"), f.AdminConfigPath(), filepath.Join(f.t.TempDir(), "version"),
-	})
-	token, err := f.ReadGatewayToken()
-	requireNoError(f.t, err)
-	for seed := range uint64(2) {
-		client := f.openClient(f.ClientConfigPath())
-		defer client.Close()
-		startEditor("previous", 40, gatewayEditor{f.GatewayURL(), token})
-		startEditor("previous", 40, gatewayEditor{f.GatewayURL(), token})
-		startEditor("current", 40, &clientEditor{client: client, random: rand.New(rand.NewPCG(2, seed))})
-		startWorker("current", 40, func(random *rand.Rand, entry string) bool { return h.writeOnce(f.ctx, client, random, entry) })
-	}
-	untilDone, cancel := context.WithCancel(f.ctx)
-	killing.Go(func() {
-		for killCount := 0; killCount < 8 && clock.Sleep(untilDone, 700*time.Millisecond); killCount++ {
-			if err := errors.Join(f.Gateway.Kill(), f.Gateway.StartCommand(previousBinary, "gateway", "--config", f.Gateway.ConfigPath)); err != nil {
-				f.t.Error(err)
-			}
-		}
-	})
-	waitForWorkers := func() {
-		mayStop.Store(true)
-		editing.Wait()
-		cancel()
-		killing.Wait()
-	}
-	defer waitForWorkers() // runConcurrently may call t.Fatal.
-	runConcurrently(h)
-	waitForWorkers()
-
 	calledAt := clock.Now()
 	final, err := reader.Get(f.ctx, sharedKey)
-	requireNoError(f.t, errors.Join(f.ctx.Err(), err))
+	requireNoError(f.t, err)
 	h.addCall(calledAt, nil, func(state string) (string, bool) { return endOfHistory, state == string(final.Value) })
-	return h
-}
-
-func (f *fixture) checkHistory(h *listHistory) {
 	f.t.Logf("%d operations, %d conflicts, %d unknown outcomes; writes that replaced the other release's: %v",
 		len(h.operations), h.conflictCount, h.unknownCount, h.handoverCounts)
 	if result := porcupine.CheckOperationsTimeout(listModel, h.operations, time.Minute); result != porcupine.Ok {
 		f.t.Errorf("the check of the history gave %s, expected %s", result, porcupine.Ok)
 	}
-	if min(h.handoverCounts["previous"], h.handoverCounts["current"], h.conflictCount) < 5 {
-		f.t.Error("the releases did not compete, expected at least 5 conflicts and 5 such writes by each")
+	if min(h.handoverCounts["previous"], h.handoverCounts["current"], h.conflictCount) < minHandoverCount {
+		f.t.Errorf("the releases did not compete, expected at least %d conflicts and as many such writes by each", minHandoverCount)
 	}
+}
+
+func (h *listHistory) getHandoverCounts() map[string]int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return maps.Clone(h.handoverCounts)
+}
+
+// waitForHandovers waits until the clients of each release have replaced one more write of the other release.
+func (f *fixture) waitForHandovers(h *listHistory) {
+	f.t.Helper()
+	initialCounts := h.getHandoverCounts()
+	for _, release := range []string{"previous", "current"} {
+		for h.getHandoverCounts()[release] == initialCounts[release] {
+			if !clock.Sleep(f.ctx, 10*time.Millisecond) {
+				f.t.Fatalf("no client of the %s release replaced a write of the other release before the timeout", release)
+			}
+		}
+	}
+}
+
+func (f *fixture) waitForWrites(h *listHistory) {
+	f.t.Helper()
+	targetCount := h.writeCount.Load() + 20
+	f.waitUntil("20 further writes have succeeded", func() bool { return h.writeCount.Load() >= targetCount })
 }

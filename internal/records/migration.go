@@ -1,13 +1,35 @@
 package records
 
 import (
+	"encoding/binary"
+	"fmt"
+
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
+
+// This file has the rules for a cluster that an earlier release than 0.5.0 has created.
+
+// requireBallots refuses a write of record while the cluster's upgrade is unfinished.
+func (e *environment) requireBallots(record wire.RecordID) error {
+	client := e.store.coordinator
+	if client.Map().UsesBallots() {
+		return nil
+	}
+	// The servers make this read fetch a newer map, if they have one.
+	if _, err := e.Read(record, register.ReadOptions{IsRegular: true, OmitsValue: true}); err != nil {
+		return err
+	}
+	if !client.Map().UsesBallots() {
+		return fmt.Errorf("%w: %w", register.ErrUnavailable, cluster.ErrUpgradeUnfinished)
+	}
+	return nil
+}
 
 // findFrozenCopy looks for a copy of the request that took effect before the activation of ballots,
 // and so has no entry in the request table.
@@ -16,7 +38,7 @@ func (w *write) findFrozenCopy() (version wire.Version, isFound bool, err error)
 	if w.RequestID == "" || !client.Map().HasFrozenLogs() {
 		return version, false, nil
 	}
-	request := conditional.FrozenRequest{Record: w.id, ID: w.computeLogTag(), Expected: w.Condition.OnlyVersion}
+	request := auxiliary.Request{Record: w.id, ID: w.computeLogTag(), Expected: w.Condition.OnlyVersion}
 	logIDs := request.ListLogIDs()
 	logs := make([]register.ReadResult, len(logIDs))
 	reads, ctx := errgroup.WithContext(coordinator.WithTrace(w.env.ctx, nil))
@@ -39,4 +61,10 @@ func (w *write) findFrozenCopy() (version wire.Version, isFound bool, err error)
 		}
 	}
 	return version, isFound, nil
+}
+
+// computeLogTag returns the ID of the request in the logs of the auxiliary registers.
+func (w *write) computeLogTag() uint64 {
+	digest := w.env.store.keyring.GetRecordID(w.formatIdentity())
+	return binary.BigEndian.Uint64(digest[:])
 }

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/recovery"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -33,20 +31,4 @@ func TestRecoverActivatesNoServerBeforeEarlierRepliesExpire(t *testing.T) {
 			s.require(isActive(), "recover did not activate %s", s.servers[0].ID)
 		})
 	}
-}
-
-// A settle of release 0.3.0 that is killed after its first fence leaves no suspension.
-func TestChainFenceAdmitsNoBallot(t *testing.T) {
-	s := newScript(t)
-	current := s.writeToAll()
-	promise, accepted := conditional.GetPairIDs(s.record.id, current)
-	slot := conditional.GetSuccessor(current)
-	slot.Sequence = uint64(startOfRun.UnixNano())
-	proposer := s.newProposer(current).runUntilStep(stepAccept)
-	s.record.choices = append(s.record.choices, slot)
-	fenced := s.record.getRegister(promise)
-	fenced.highestFence = s.storeVersion(fenced, conditional.NewChainFence(s.record.id, promise, slot, register.WriteOptions{}))
-	proposer.requireResult(register.ErrOutcomeUnknown)
-	writeCount := len(s.record.getRegister(accepted).writes)
-	s.require(writeCount == 1, "the accepted register got %d writes, expected only that of the ballot before the fence", writeCount)
 }
