@@ -32,6 +32,8 @@ func (e *exchange) alterControlReply(reply *wire.Reply) {
 			}
 		case wire.KindSummarize:
 			control.Summaries = e.alterSummaries(control.Summaries)
+		case wire.KindSketch:
+			reply.State, control.Sketch = wire.StateActive, e.alterSketch(*control.Sketch)
 		case wire.KindList:
 			control.Entries = e.alterEntries(control.Entries)
 			control.More = control.More && len(control.Entries) > 0
@@ -57,6 +59,24 @@ func (e *exchange) alterSummaries(summaries []wire.Summary) []wire.Summary {
 		}
 	}
 	return summaries
+}
+
+// alterSketch makes a forger's sketch differ in too many records to decode, as its summaries and listings do.
+func (e *exchange) alterSketch(altered wire.Sketch) *wire.Sketch {
+	altered.UndecidedIDs = nil
+	switch e.behavior {
+	case Forge, Inflate, FalseCommit, WrongRecord:
+		altered.Cells = slices.Clone(altered.Cells)
+		for index := range altered.Cells {
+			altered.Cells[index].Sum *= 3
+		}
+		for index := range altered.Counters {
+			altered.Counters[index] *= 3
+		}
+	case NotFound:
+		altered = wire.Sketch{Cells: make([]wire.SketchCell, len(altered.Cells))}
+	}
+	return &altered
 }
 
 func (e *exchange) alterEntries(entries []wire.ListEntry) []wire.ListEntry {

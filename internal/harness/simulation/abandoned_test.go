@@ -221,6 +221,8 @@ func TestInventedAbandonedWritesCauseBoundedWork(t *testing.T) {
 			for index := range control.Summaries {
 				control.Summaries[index].RecordCount++
 			}
+		case wire.KindSketch:
+			control.Sketch.Cells = nil // The agent then lists every record.
 		case wire.KindList:
 			for control.Entries = nil; len(control.Entries) < int(m.request.Control.Limit); inventedCount++ {
 				id := wire.RecordID{2, byte(inventedCount >> 8), byte(inventedCount)}

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/sketch"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -81,8 +82,10 @@ func (a *adversary) handleCall(c *call) {
 	case kind == wire.KindSummarize:
 		reply.Control = &wire.ControlReply{}
 		for _, partition := range request.Control.Partitions {
-			reply.Control.Summaries = append(reply.Control.Summaries, a.imitateSummaries(c, selected, partition)...)
+			reply.Control.Summaries = append(reply.Control.Summaries, a.imitateSummary(selected, partition))
 		}
+	case kind == wire.KindSketch:
+		reply.Control = &wire.ControlReply{Sketch: a.imitateSketch(c, selected)}
 	case kind == wire.KindList:
 		reply = a.imitateListing(c, selected)
 	case selected == inventState:
@@ -189,16 +192,29 @@ func (a *adversary) drawRecordOf(partition uint32) wire.RecordID {
 	return a.sim.initialMap.GetFirstRecordID(partition)
 }
 
-// imitateSummaries returns the summary of partition, or those of its buckets.
-func (a *adversary) imitateSummaries(c *call, selected strategy, partition uint32) []wire.Summary {
-	control, summaries := &wire.ControlRequest{Partitions: []uint32{partition}, IsByBucket: c.request.Control.IsByBucket}, make([]wire.Summary, 1)
-	if control.IsByBucket {
-		summaries = make([]wire.Summary, wire.BucketCount)
+func (a *adversary) imitateSummary(selected strategy, partition uint32) wire.Summary {
+	request := wire.Request{Kind: wire.KindSummarize, Control: &wire.ControlRequest{Partitions: []uint32{partition}}}
+	for _, summary := range a.imitate(selected, a.drawRecordOf(partition), request).Control.Summaries {
+		return wire.Summary{Hash: summary.Hash, RecordCount: summary.RecordCount}
 	}
-	for index, summary := range a.imitate(selected, a.drawRecordOf(partition), wire.Request{Kind: c.request.Kind, Control: control}).Control.Summaries {
-		summaries[index] = wire.Summary{Hash: summary.Hash, RecordCount: summary.RecordCount}
+	return wire.Summary{}
+}
+
+// imitateSketch hides the imitated server's undecided records. An invented sketch has further records, or does not decode.
+func (a *adversary) imitateSketch(c *call, selected strategy) *wire.Sketch {
+	imitated := a.imitate(selected, a.drawRecordOf(c.request.Sketch.Partition), *c.request).Control.Sketch
+	if imitated == nil || len(imitated.Cells) == 0 {
+		imitated = sketch.New(int(c.request.Sketch.CellCount))
 	}
-	return summaries
+	imitated.UndecidedIDs = nil
+	if selected != inventState {
+		return imitated
+	}
+	for range a.random.IntN(len(imitated.Cells)) {
+		sketch.AddVersion(imitated, wire.ShortID(a.random.Uint32()), a.random.Uint64())
+	}
+	imitated.RecordCount = drawElement(a.random, imitated.RecordCount, 0, math.MaxUint32)
+	return imitated
 }
 
 func (a *adversary) imitateListing(c *call, selected strategy) *wire.Reply {

@@ -164,6 +164,8 @@ func feignMissingLargeRecords(reply *wire.Reply) (delay time.Duration) {
 		control.Server.IncompleteCount = 1
 	case wire.KindSummarize:
 		control.Summaries[0] = wire.Summary{State: wire.StateIncomplete}
+	case wire.KindSketch:
+		reply.State, control.Sketch = wire.StateIncomplete, &wire.Sketch{}
 	case wire.KindList:
 		if reply.State = wire.StateIncomplete; len(control.Entries) > 0 && control.Entries[0].Record[0] == 0 {
 			control.Entries, control.More = []wire.ListEntry{{Record: control.Entries[0].Record}}, true

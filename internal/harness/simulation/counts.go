@@ -32,7 +32,8 @@ const (
 	CountLinkFaults   = "faults: partitions and held messages"
 
 	CountActivations         = "repair: Activate requests"
-	CountBucketSummaries     = "repair: summaries by bucket"
+	CountSketches            = "repair: sketches"
+	CountSelectiveListings   = "repair: listings of selected records"
 	CountUndecided           = "repair: undecided records"
 	CountSettled             = "repair: choices stored by settle"
 	CountFences              = "repair: auxiliary registers closed by settle"

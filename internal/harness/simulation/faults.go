@@ -140,7 +140,7 @@ func (r *run) hideHolders() {
 }
 
 func isLookup(kind wire.Kind) bool {
-	return kind.StartsWrite() || kind == wire.KindRead || kind == wire.KindSummarize || kind == wire.KindList
+	return kind.StartsWrite() || kind == wire.KindRead || kind == wire.KindSummarize || kind == wire.KindSketch || kind == wire.KindList
 }
 
 func (r *run) pauseHost() {

@@ -99,6 +99,7 @@ func matchesKind(actual wire.Kind, expected ...wire.Kind) bool {
 
 // relatedKinds lets a rule for the value also apply to the key, which is another step of the same procedure.
 var relatedKinds = map[wire.Kind]wire.Kind{
+	wire.KindSketch:            wire.KindSummarize,
 	wire.KindInstall:           wire.KindStore,
 	wire.KindMarkStaleDisk:     wire.KindStatus,
 	wire.KindChangeDirectoryID: wire.KindStatus,

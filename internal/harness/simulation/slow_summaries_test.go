@@ -13,7 +13,7 @@ import (
 // delaySummaries delays the Summarize replies of servers by more than the grace period, and less than the timeout.
 func (s *script) delaySummaries(servers ...*server) {
 	s.delayReplies(2*time.Second, func(m message) bool {
-		return m.request.Kind == wire.KindSummarize && slices.Contains(servers, m.server)
+		return matchesKind(m.request.Kind, wire.KindSummarize) && slices.Contains(servers, m.server)
 	})
 }
 

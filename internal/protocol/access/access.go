@@ -50,6 +50,7 @@ var permittedSenders = [256]senders{
 	wire.KindReportTerms: connections,
 
 	wire.KindSummarize: operators,
+	wire.KindSketch:    operators,
 	wire.KindList:      operators,
 	wire.KindActivate:  operators,
 	wire.KindMark:      operators,

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -43,7 +41,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 		p := &r.partitions[control.Partitions[0]]
 		reply.State, reply.Control = p.getState(), &wire.ControlReply{BootID: r.bootID.Load(), HasReadErrors: r.hasReadErrors(control.Partitions[0])}
 		reply.Control.Entries, reply.Control.More = p.listRecords(r.getReaderView(),
-			request.Record, control.SkippedBuckets, int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
+			newListFilter(request), int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
 	default:
 		return wire.StatusInvalid
 	}
@@ -56,39 +54,23 @@ func (p *partition) getSummary() wire.Summary {
 	return wire.Summary{State: p.getState(), Hash: p.hash.Bytes(), RecordCount: uint32(p.committed.count), UndecidedCount: uint32(len(p.undecided))}
 }
 
-// summarizeBuckets hashes the records for each call, so that buckets cost no memory and no time in a write.
-func (p *partition) summarizeBuckets() []wire.Summary {
-	summaries := make([]wire.Summary, wire.BucketCount)
-	var hashes [wire.BucketCount]xxh3.Uint128
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for record, committed := range p.committed.all {
-		bucket := record.GetBucket()
-		summaries[bucket].RecordCount++
-		toggleHash(&hashes[bucket], record, committed.version, true)
+// newListFilter returns the condition for the records of a List.
+func newListFilter(request *wire.Request) func(wire.RecordID) bool {
+	control := request.Control
+	return func(record wire.RecordID) bool {
+		return control.Selection.ContainsRecord(record) && !control.SkippedBuckets.ContainsRecord(record) &&
+			record.Compare(request.Record) >= 0
 	}
-	for record := range p.pending {
-		for _, version := range p.appendPendingVersions(nil, record) {
-			toggleHash(&hashes[record.GetBucket()], record, version, false)
-		}
-	}
-	for record := range p.undecided {
-		summaries[record.GetBucket()].UndecidedCount++
-	}
-	for bucket := range summaries {
-		summaries[bucket].State, summaries[bucket].Hash = p.getState(), hashes[bucket].Bytes()
-	}
-	return summaries
 }
 
-// listRecords returns up to limit records with up to pendingLimit pending versions each, starting at first.
+// listRecords returns the first limit selected records, with up to pendingLimit pending versions each.
 // The caller holds controlMutex.
-func (p *partition) listRecords(v view, first wire.RecordID, skipped wire.BucketSet, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
+func (p *partition) listRecords(v view, isSelected func(wire.RecordID) bool, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
 	p.mutex.Lock()
 	records := p.committed.listRecords()
 	p.mutex.Unlock()
 	records = slices.AppendSeq(records, maps.Keys(p.undecided))
-	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return skipped.ContainsRecord(record) || record.Compare(first) < 0 })
+	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return !isSelected(record) })
 	slices.SortFunc(records, wire.RecordID.Compare)
 	records = slices.Compact(records)
 

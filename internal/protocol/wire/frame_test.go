@@ -26,6 +26,7 @@ var (
 		{Kind: KindList, Record: RecordID{1}, Control: &ControlRequest{Partitions: []uint32{1}, Limit: 5}},
 		{Kind: KindRemove, Versions: []Version{{Counter: 1}}, Control: &ControlRequest{BootID: 3, MarkNumber: 4}},
 		{Kind: KindActivate, Control: &ControlRequest{BootID: 3, Undecided: []RecordID{{1}}, Decided: []RecordID{{2}}, FencedForkCount: 1}},
+		{Kind: KindSketch, Sketch: &SketchRequest{Partition: 1, CellCount: 2}},
 		*NewCommandRequest(testMap, &MarkStaleDisk{BootID: 1}),
 		*NewCommandRequest(testMap, &ChangeDirectoryID{DirectoryID: 2}),
 		*NewCommandRequest(testMap, &AcceptDisk{OpeningID: 3}),
@@ -42,6 +43,9 @@ var (
 		{Kind: KindFollowUp, ID: 1 << 60, Committed: low, Versions: []Version{high}},
 		{Kind: KindActivate, Status: StatusStaleBootID},
 		{Kind: KindResetPartition},
+		{Kind: KindSketch, State: StateRecovering, Control: &ControlReply{BootID: 1, Sketch: &Sketch{
+			RecordCount: 2, UndecidedIDs: []ShortID{3, 4}, Cells: []SketchCell{{5, 6}}, Checksum: 7, Counters: [SketchCounterCount]int8{8, -9},
+		}}},
 		{Kind: KindMark, Control: &ControlReply{BootID: 3, MarkNumber: 4}},
 		{Kind: KindRead, Versions: []Version{low, high}, Marked: 0b10},
 		{Kind: KindExchange, Map: testMap, Control: &ControlReply{BootID: 1, SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
@@ -78,6 +82,17 @@ func checkRoundTrip[T any](t *testing.T, samples []T, encode func([]byte, *T) []
 func TestRoundTrip(t *testing.T) {
 	checkRoundTrip(t, sampleRequests, AppendRequest, DecodeRequest)
 	checkRoundTrip(t, sampleReplies, AppendReply, DecodeReply)
+}
+
+func TestListHasAnOptionalAscendingSelection(t *testing.T) {
+	for expectedErr, selection := range map[error]Selection{nil: {1, 2}, ErrMalformed: {2, 2}} {
+		var decoded Request
+		frame := AppendRequest(nil, &Request{Kind: KindList, Control: &ControlRequest{Selection: selection}})
+		err := DecodeRequest(frame[HeaderBytes:], &decoded)
+		if !errors.Is(err, expectedErr) || !slices.Equal(decoded.Control.Selection, selection) {
+			t.Errorf("decoded %v, %v; expected %v, %v", decoded.Control.Selection, err, selection, expectedErr)
+		}
+	}
 }
 
 func TestFormatVersion2(t *testing.T) {

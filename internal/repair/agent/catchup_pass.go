@@ -76,8 +76,9 @@ func (p *catchUpPass) compareSummaries(partition uint32, row verdict.SummaryRow,
 		pager := p.NewPager(p.ClusterMap, partition, &p.Target)
 		rule.IsCatchUp = true
 		rule.FollowsRecovery = p.ClusterMap.Recovery.RecoveredEpoch != 0
-		// A target with few records has a short listing, or lacks a part of most buckets.
-		pager.Rule, pager.ComparesBuckets = rule, int(own.RecordCount) >= p.PageSize/8
+		pager.Rule = rule
+		// A target with few records has a short listing, or lacks most records.
+		pager.ComparesSketches = int(own.RecordCount) >= p.PageSize/32
 		if rule.AllowsRecovering || p.catchUp.isSinglePass { // No later pass has more sources.
 			pager.GracePeriod = activeSourceTimeout
 		}
@@ -131,8 +132,8 @@ func (p *catchUpPass) catchUpPartition(pager *scan.Pager) error {
 	}
 	var unresolved unresolvedRecords
 	wasActive := false
-	if pager.ComparesBuckets {
-		pager.Shared.SkipCurrentBuckets(pager)
+	if pager.ComparesSketches {
+		pager.Shared.SelectUnprovenRecords(pager)
 	}
 	for !pager.IsFinished {
 		if p.catchUp.isCanceled {

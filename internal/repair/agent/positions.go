@@ -134,7 +134,7 @@ func (a *Agent) checkSource(server cluster.Server, reply *wire.Reply) error {
 	switch {
 	case reply.Terms != nil:
 		bootID = reply.Terms.BootID
-	case reply.Control != nil && (reply.Kind == wire.KindSummarize || reply.Kind == wire.KindList):
+	case reply.Control != nil && (reply.Kind == wire.KindSummarize || reply.Kind == wire.KindSketch || reply.Kind == wire.KindList):
 		bootID = reply.Control.BootID
 	default:
 		return nil
@@ -146,7 +146,7 @@ func (a *Agent) checkSource(server cluster.Server, reply *wire.Reply) error {
 	return errUncheckedDisk
 }
 
-// reliesOnRestartedDisk reports whether a listing, a summary or a term in reply is one that no agent has confirmed.
+// reliesOnRestartedDisk reports whether a listing, a summary, a sketch or a term in reply is one that no agent has confirmed.
 func reliesOnRestartedDisk(reply *wire.Reply) bool {
 	if reply.Terms != nil {
 		return slices.ContainsFunc(reply.Terms.Reports, func(report wire.TermReport) bool { return report.State == wire.TermKept })

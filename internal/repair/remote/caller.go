@@ -136,20 +136,20 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 		return fmt.Errorf("status is %q", reply.Status)
 	}
 	switch request.Kind {
-	case wire.KindExchange, wire.KindStatus, wire.KindList, wire.KindSummarize, wire.KindMark:
+	case wire.KindExchange, wire.KindStatus, wire.KindList, wire.KindSummarize, wire.KindSketch, wire.KindMark:
 		if reply.Kind != request.Kind || reply.Control == nil {
 			return fmt.Errorf("reply has kind %s or no body", reply.Kind)
 		}
 	case wire.KindReportTerms, wire.KindAdvance, wire.KindSetFloor:
 		return validateTermsReply(request, reply)
 	}
+	if request.Kind == wire.KindSketch && reply.Control.Sketch == nil {
+		return errors.New("reply has no sketch")
+	}
 	if request.Kind != wire.KindSummarize {
 		return nil
 	}
 	expectedCount := len(request.Control.Partitions)
-	if request.Control.IsByBucket {
-		expectedCount = wire.BucketCount
-	}
 	if len(reply.Control.Summaries) != expectedCount {
 		return fmt.Errorf("reply has %d summaries, expected %d", len(reply.Control.Summaries), expectedCount)
 	}

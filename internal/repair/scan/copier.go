@@ -147,7 +147,7 @@ func (c *Copier) FetchFromGroup(record wire.RecordID, version wire.Version) (rem
 func (c *Copier) CopyMissedRecords(partition uint32, copyRecord func(verdict.Difference) error) error {
 	pager := c.NewPager(c.ClusterMap, partition, &c.Target)
 	if pager.Target < pager.Rule.GroupSize {
-		pager.skipBuckets(pager.summarizeBuckets(nil).findUndisputedBuckets(pager))
+		pager.selectDisputedRecords()
 	}
 	for pager.AwaitsAll = c.IsAntiEntropy; !pager.IsFinished; {
 		page, err := pager.ReadPage()

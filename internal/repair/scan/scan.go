@@ -45,10 +45,10 @@ type Pager struct {
 	GracePeriod time.Duration
 	// AwaitsAll also waits for the listings that only show incomplete writes.
 	AwaitsAll bool
-	// ComparesBuckets makes a catch-up request the summaries of the buckets first.
-	ComparesBuckets bool
-	skippedBuckets  wire.BucketSet
-	Shared          *SharedScan // nil outside a catch-up
+	// ComparesSketches makes a catch-up list only the records that sketches do not prove current.
+	ComparesSketches bool
+	selection        wire.Selection
+	Shared           *SharedScan // nil outside a catch-up
 
 	Cursor             wire.RecordID
 	IsFinished         bool
@@ -95,7 +95,7 @@ func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 // collectListings returns one page from each server, or nil where none arrived in time.
 func (s *Pager) collectListings() (listings []*wire.Reply, hasAllReplies bool) {
 	listings, request := make([]*wire.Reply, len(s.Servers)), NewListRequest(s.clusterMap, s.Partition, s.Cursor, s.PageSize)
-	request.Control.SkippedBuckets = s.skippedBuckets
+	request.Control.Selection = s.selection
 	hasTargetFailed, replyCount := false, 0
 	compare := func(rule verdict.SourceRule) *verdict.Comparison {
 		if s.Target != verdict.NoMember && listings[s.Target] == nil {
@@ -105,7 +105,7 @@ func (s *Pager) collectListings() (listings []*wire.Reply, hasAllReplies bool) {
 	}
 	s.replicator.RunFanOut(remote.FanOut{
 		Servers:    s.Servers,
-		Shared:     s.Shared.getPageCalls(pageKey{s.Cursor, s.skippedBuckets}),
+		Shared:     s.Shared.getPageCalls(s.Cursor, s.selection),
 		GetRequest: func(int) *wire.Request { return new(*request) },
 		HandleReply: func(index int, reply *wire.Reply) {
 			replyCount++
@@ -140,7 +140,7 @@ func IsValidPage(clusterMap *cluster.Map, request *wire.Request, page *wire.Cont
 	if len(page.Entries) == 0 {
 		return !page.More
 	}
-	if slices.ContainsFunc(page.Entries, func(entry wire.ListEntry) bool { return request.Control.SkippedBuckets.ContainsRecord(entry.Record) }) {
+	if slices.ContainsFunc(page.Entries, func(entry wire.ListEntry) bool { return !request.Control.Selection.ContainsRecord(entry.Record) }) {
 		return false
 	}
 	first, last := page.Entries[0].Record, page.Entries[len(page.Entries)-1].Record

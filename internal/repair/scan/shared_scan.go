@@ -2,20 +2,22 @@ package scan
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
+	"pickett.example/maskstore/internal/repair/verdict"
 )
 
 const (
 	// maxSharedPageCount bounds the pages of each member that a SharedScan retains.
 	maxSharedPageCount = 2
-	// A target lists up to this many times the buckets that it needs, in order to share the listings.
-	// Without a limit, a Byzantine target could make the others compare every record.
-	maxSharedBucketFactor = 8
+	// A target lists up to this many times the records that it needs, in order to share the listings.
+	// Without a limit, a Byzantine target could make the others compare many records.
+	maxSharedSelectionFactor = 8
 )
 
 // SharedScan holds the requests that the catch-ups of several members of one partition have in common.
@@ -23,17 +25,18 @@ const (
 //
 // All of them join before the first request is sent, so every reply is from after each one's CatchUpDelay.
 type SharedScan struct {
-	scans     []*Pager
-	summaries remote.SharedCalls
-	// commonBuckets are current on every target, by the summaries that the first scan got. It is nil before then.
-	commonBuckets *wire.BucketSet
-	pages         map[pageKey]remote.SharedCalls
-	reads         map[readKey]*sharedRead // those in progress
+	scans    []*Pager
+	sketches map[int]remote.SharedCalls // by cell count
+	// commonIDs are those that any target must list, by the sketches that the first scan with such records got.
+	commonIDs []wire.ShortID
+	pages     []sharedPage
+	reads     map[readKey]*sharedRead // those in progress
 }
 
-type pageKey struct {
-	cursor         wire.RecordID
-	skippedBuckets wire.BucketSet
+type sharedPage struct {
+	cursor    wire.RecordID
+	selection wire.Selection
+	calls     remote.SharedCalls
 }
 
 type readKey struct {
@@ -50,7 +53,7 @@ type sharedRead struct {
 
 // NewSharedScan returns a SharedScan without pagers.
 func NewSharedScan() *SharedScan {
-	return &SharedScan{summaries: remote.SharedCalls{}, pages: map[pageKey]remote.SharedCalls{}, reads: map[readKey]*sharedRead{}}
+	return &SharedScan{sketches: map[int]remote.SharedCalls{}, reads: map[readKey]*sharedRead{}}
 }
 
 // AddPager makes scan use the shared requests. No pager of s may have sent a request yet.
@@ -59,31 +62,47 @@ func (s *SharedScan) AddPager(pager *Pager) {
 	s.scans = append(s.scans, pager)
 }
 
-// SkipCurrentBuckets limits own to the buckets that its target needs or, if those are not many more, that any target needs.
-func (s *SharedScan) SkipCurrentBuckets(own *Pager) {
-	summaries := own.summarizeBuckets(s.summaries)
-	current := summaries.findCurrentBuckets(own)
-	if s.commonBuckets == nil {
-		s.commonBuckets = new(current)
+// SelectUnprovenRecords limits own to the records that its target must list or, if those are not many more, that any target must.
+func (s *SharedScan) SelectUnprovenRecords(own *Pager) {
+	unproven, row := own.compareSketches(own.findUnprovenRecords)
+	if s.commonIDs == nil && len(unproven.IDs) > 0 && len(s.scans) > 1 {
 		for _, other := range s.scans {
-			*s.commonBuckets &= summaries.findCurrentBuckets(other)
+			s.commonIDs = verdict.MergeShortIDs(s.commonIDs, other.findUnprovenRecords(row).IDs)
 		}
 	}
-	if common := current & *s.commonBuckets; (^common).Len() <= maxSharedBucketFactor*(^current).Len() {
-		current = common
+	if common := verdict.MergeShortIDs(unproven.IDs, s.commonIDs); len(common) <= maxSharedSelectionFactor*len(unproven.IDs) {
+		unproven.IDs = common
 	}
-	own.skipBuckets(current)
+	own.applySelection(unproven)
 }
 
-// getPageCalls returns nil if the page is not shared. s may be nil.
-func (s *SharedScan) getPageCalls(key pageKey) remote.SharedCalls {
+// getSketchCalls returns nil if the sketches are not shared. s may be nil.
+func (s *SharedScan) getSketchCalls(cellCount int) remote.SharedCalls {
 	if s == nil || len(s.scans) == 1 {
 		return nil
 	}
-	if s.pages[key] == nil && len(s.pages) < maxSharedPageCount {
-		s.pages[key] = remote.SharedCalls{}
+	if s.sketches[cellCount] == nil {
+		s.sketches[cellCount] = remote.SharedCalls{}
 	}
-	return s.pages[key]
+	return s.sketches[cellCount]
+}
+
+// getPageCalls returns nil if the page is not shared. s may be nil.
+func (s *SharedScan) getPageCalls(cursor wire.RecordID, selection wire.Selection) remote.SharedCalls {
+	if s == nil || len(s.scans) == 1 {
+		return nil
+	}
+	for _, page := range s.pages {
+		if page.cursor == cursor && slices.Equal(page.selection, selection) {
+			return page.calls
+		}
+	}
+	if len(s.pages) == maxSharedPageCount {
+		return nil
+	}
+	calls := remote.SharedCalls{}
+	s.pages = append(s.pages, sharedPage{cursor, selection, calls})
+	return calls
 }
 
 // ReadRecord runs the read of c, or waits for an equal one of another target.

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/sketch"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func newSketchRequest(partition, cellCount uint32) wire.Request {
+	return wire.Request{Kind: wire.KindSketch, Sketch: &wire.SketchRequest{Partition: partition, CellCount: cellCount}}
+}
+
+func (f *fixture) getSketch() *wire.Sketch { return f.call(newSketchRequest(0, 48)).Control.Sketch }
+
+func TestSketchShowsEveryDurableChange(t *testing.T) {
+	f, first, second := startFixture(t, newOptions(t)), newWrite(0, 1), newWrite(0, 2)
+	for _, change := range []func(){
+		func() { f.store(first) },
+		func() { f.storeAndCommit(first) },
+		func() { f.store(second) },
+		func() { f.storeAndCommit(second) },
+	} {
+		before := f.getSketch()
+		change()
+		ids, _ := sketch.FindDifferences(before, f.getSketch())
+		if expected := []wire.ShortID{first.record.GetShortID()}; !slices.Equal(ids, expected) {
+			t.Fatalf("the sketches differ in %v, expected %v", ids, expected)
+		}
+	}
+}
+
+func TestSketchIsAnInspection(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	before := f.partitions[0].inspectionCount
+	f.getSketch()
+	requireEqual(t, "the partition's inspection count has risen", f.partitions[0].inspectionCount > before, true)
+}
+
+func TestInvalidSketchRequestsAreRefused(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	for _, request := range []wire.Request{
+		newSketchRequest(testPartitionCount, wire.MinSketchCellCount),
+		newSketchRequest(0, wire.MinSketchCellCount-1),
+		newSketchRequest(0, wire.MaxSketchCellCount+1),
+	} {
+		requireEqual(t, "status", f.send(pki.RoleRepair, request).reply.Status, wire.StatusInvalid)
+	}
+}
+
+func TestBucketsServeTheAgentsOfThePreviousRelease(t *testing.T) {
+	f, stored := startFixture(t, newOptions(t)), newWrite(0, 1)
+	f.storeAndCommit(stored)
+	bucket := stored.record.GetBucket()
+	control := &wire.ControlRequest{Partitions: []uint32{0}, IsByBucket: true}
+	requireEqual(t, "bucket summary", f.call(wire.Request{Kind: wire.KindSummarize, Control: control}).Control.Summaries[bucket], f.getSummaries()[0])
+	for skipped, expectedCount := range map[wire.BucketSet]int{1 << bucket: 0, ^(1 << bucket): 1} {
+		control = &wire.ControlRequest{Partitions: []uint32{0}, Limit: 1, SkippedBuckets: skipped}
+		requireEqual(t, "entry count", len(f.call(wire.Request{Kind: wire.KindList, Control: control}).Control.Entries), expectedCount)
+	}
+}
