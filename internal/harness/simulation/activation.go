@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/upgrade"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // Ballots selects when the cluster of a run activates ballots.
@@ -64,6 +66,21 @@ func (h *host) finishUpgrade() error {
 		h.sim.counts[CountBallotActivations]++
 	}
 	return err
+}
+
+// repeatFinishUpgrade returns once the map is signed, or h has stopped.
+func (h *host) repeatFinishUpgrade() {
+	for h.finishUpgrade() != nil && h.Err() == nil {
+		task.Sleep(h, time.Second)
+	}
+}
+
+// ensureActivation activates ballots if the faults have prevented that.
+func (r *run) ensureActivation() {
+	if !r.adminStore.Map().UsesBallots() {
+		admin := r.addHost(pki.RoleAdmin, r.adminStore)
+		admin.Go(admin.repeatFinishUpgrade)
+	}
 }
 
 // startEarlierWrites leaves versions of earlier releases, complete or not: blind writes, the

@@ -51,9 +51,10 @@ func TestClusterServesOnlyReadsUntilTheActivation(t *testing.T) {
 }
 
 func TestRecordThatIsUndecidedBeforeTheActivationIsSettledAfterIt(t *testing.T) {
-	s, stable, _ := newUpgradeScript(t, 2)
-	s.restartWithoutTwoServers(s.record)
+	s, stable, _ := newUpgradeScript(t, 0)
+	s.storeDirectly(s.record, 2, 0, s.holders[:2]...)
 	wipeDisks(s.servers[9])
+	s.restartWithoutTwoServers(s.record)
 	for name, command := range map[string]func(*host) error{
 		"settle": func(admin *host) error {
 			return recovery.SettleIDs(admin, []wire.RecordID{s.record.id}, recovery.SettleOptions{})

@@ -11,9 +11,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// These tests succeed scripts whose steps cannot occur with ballots.
-
-// Compare TestWipedMembersDoNotReviveAnOldEpoch. A wiped member has no floor, and the fenced epoch can give it none.
+// A wiped member has no floor, and the fenced epoch can give it none.
 func TestWipedMembersGetNoFloorInAnOldEpoch(t *testing.T) {
 	s := newWriteScript(t, BallotsFromStart)
 	s.writeToAll()
@@ -42,7 +40,7 @@ func TestWipedMembersGetNoFloorInAnOldEpoch(t *testing.T) {
 	s.require(len(*stores) > 0 && (*stores)[len(*stores)-1].Status == wire.StatusNoFloor, "the wiped member has not refused the write-back")
 }
 
-// Compare TestWriterDoesNotAddUpAcknowledgementsOfTwoEpochs. The new member's floor refuses the first ballot.
+// The new member's floor refuses the first ballot.
 func TestWriterAddsUpNoAcknowledgementsOfTwoEpochsOrBallots(t *testing.T) {
 	s := newWriteScript(t, BallotsFromStart)
 	s.writeToAll()

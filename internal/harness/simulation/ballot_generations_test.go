@@ -103,6 +103,7 @@ func TestCreationInABallotConflictsWithALateImportOfTheFirstRelease(t *testing.T
 	s := newWriteScript(t, BallotsDuringFaults)
 	imported := s.storeDirectly(s.record, 0, 0, s.holders[:4]...)
 	s.activateBallots()
+	s.runFor(time.Second) // The agent sets the floors.
 	s.agents[0].stop()
 	creator := s.addPauses(s.addHost(pki.RoleClient, s.adminStore.CloneInMemory()).newConditionalCall(s.record, &wire.Version{}))
 	s.interruptLink(dropMessage, link{from: creator.host, to: s.holders[:2]})

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/quorum"
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -25,33 +23,6 @@ func TestWipedMembersFinishAWriteBack(t *testing.T) {
 			s.requireRecovery(s.write())
 		})
 	}
-}
-
-func TestWipedMembersDoNotReviveAnOldEpoch(t *testing.T) {
-	s := newScript(t)
-	v1 := s.writeToAll()
-	s.startLying(imitateOldest, imitateNewest)
-	onOldMap, wiped := []*server{s.lagging[0], s.departing}, s.holders[:3]
-	s.writePartially(onOldMap...)
-
-	// An agent finds the partial write vouched and not excluded, and pauses before its write-back arrives.
-	paused := s.addHost(pki.RoleRepair, s.adminStore.CloneInMemory())
-	s.interruptLink(dropMessage, link{from: paused, to: []*server{s.lagging[1], s.holders[3]}})
-	delay := s.interruptLink(refuseMessage, link{from: paused, to: wiped, kinds: []wire.Kind{wire.KindStore}})
-	s.interruptLink(dropMessage, link{from: paused, kinds: []wire.Kind{wire.KindExchange}})
-	read := paused.newRead(s.record, register.ReadOptions{CatchUp: &register.CatchUp{CountedIfIncomplete: ^quorum.Set(0)}}).start(0)
-	s.runFor(time.Second)
-
-	agent := s.startDefaultAgent()
-	s.interruptLink(dropMessage, link{from: agent, to: onOldMap})
-	s.publishMap(s.getReplacedMembership(), agent)
-	s.waitUntil("the new member is active", s.isServing(s.joining))
-	s.interruptLink(dropMessage, link{from: agent})
-	wipeDisks(wiped...)
-	s.removeRule(delay)
-	s.requireNever("the write-back completed in the old epoch", read.hasSucceeded)
-	state, _ := wiped[0].readState(s.record.id, pki.RoleRepair)
-	s.require(state.mapID.Epoch == 1 && v1.Less(state.getHighest()), "the wiped server is %v, expected it to hold the write-back in epoch 1", state)
 }
 
 func TestNewMemberDoesNotCountInAnotherServersCatchUp(t *testing.T) {

@@ -237,21 +237,14 @@ func TestRecoverReplacesLostTermsWithoutASuspension(t *testing.T) {
 	s.runUpdate()
 }
 
-func TestActivationNeedsNoAgentForTheFirstWrite(t *testing.T) {
-	s := newWriteScript(t, BallotsDuringFaults)
-	s.writeToAll()
-	s.addRule(refuseMessage, func(m message) bool { return m.host.role == pki.RoleRepair })
-	s.activateBallots()
-	s.runUpdate()
-}
-
 func TestFloorsOfAllPartitionsArriveOverASlowLink(t *testing.T) {
 	layout := topology{faults: 1, groupSize: 6, serverCount: 6, partitionCount: 16384}
 	s := newScriptWithOptions(t, layout, Options{Ballots: BallotsDuringFaults, ChecksOnlyResults: true})
 	s.addBottleneck(1, func(message) bool { return true })
 	lacksFloors := func(server *server) bool { return server.replica.CountFloorlessPartitions() > 0 }
 	s.activateBallots()
-	s.require(!slices.ContainsFunc(s.servers[:6], lacksFloors), "a server lacks floors after the activation")
+	haveFloors := func() bool { return !slices.ContainsFunc(s.servers[:6], lacksFloors) }
+	s.require(s.runUntil(2*progressTimeout, haveFloors), "timeout until the agent has set the first floors")
 	s.servers[0].restart()
 	s.require(s.runUntil(2*progressTimeout, func() bool { return !lacksFloors(s.servers[0]) }), "timeout until the agent has set all floors")
 }

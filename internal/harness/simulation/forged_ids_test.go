@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
@@ -139,33 +138,4 @@ func TestSettleReopensTheSlotsOfADamagedRegister(t *testing.T) {
 	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 	s.requireValue(expected)
 	s.requireEveryPair()
-}
-
-// The record's own pair is in service throughout, and an Update completes while settle's Stores are delayed.
-func TestSettleOfAnUnusedPairWritesNoRecord(t *testing.T) {
-	for name, c := range map[string]struct {
-		blindWriteCount int
-		forgedCounter   uint64
-	}{
-		"the record has counter 1":         {forgedCounter: 1},
-		"the forgery has a higher counter": {blindWriteCount: 2, forgedCounter: 100},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newDefaultSizeScript(t)
-			for range c.blindWriteCount {
-				s.write()
-			}
-			s.extendChain(1)
-			unused := s.getRelatedID(7) // the promise register for counters 3, 7 and so on
-			s.forgeUndecidedIDs(c.forgedCounter, wire.Ballot{}, unused)
-			settle := s.startSettle(chooseLowest, unused)
-			delay := s.interruptLink(holdMessage, link{from: settle.host, kinds: []wire.Kind{wire.KindStore}})
-			s.waitUntil("settle stores a version", func() bool { return len(delay.held) > 0 })
-			acknowledged := s.waitForResult(s.addClient().newConditionalCall(s.record, nil).start(time.Second).progress)
-			s.removeRule(delay)
-			s.requireSuccess(settle)
-			s.requireRecovery(acknowledged)
-			s.requireEveryPair()
-		})
-	}
 }

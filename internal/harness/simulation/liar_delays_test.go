@@ -39,7 +39,7 @@ func TestSettleByIDEndsAForgeryBesideASilentMember(t *testing.T) {
 		s.interruptLink(refuseMessage, link{to: s.servers[6:7]})
 		liar, forged := s.liars[0], forgeWrite(s.record.id, 1, nil)
 		liar.isByzantine = true
-		liar.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: forged.version, Value: forged.value})
+		liar.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: s.placeInSharedBallot(s.record.id, forged.version), Value: forged.value})
 		s.require(liar.replica.Sync(s.now) == nil, "the liar cannot store its forgery")
 		wipeDisks(s.holders[:1]...)
 		s.restartAllServers()

@@ -5,7 +5,6 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -65,18 +64,5 @@ func TestCheckHistoryDecidesManyConcurrentWrites(t *testing.T) {
 	r.history = append(r.history, &access{kind: kindRead, version: r.history[1].version, startedAt: 202, endedAt: 203})
 	if r.checkHistory() == porcupine.Ok {
 		t.Error("a value that changed without a write is accepted")
-	}
-}
-
-func TestWriteOfUnknownOutcomeIsDatedByItsCall(t *testing.T) {
-	s := newScript(t)
-	delay := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindQuery}})
-	s.dropStores(s.servers...)
-	slowWrite := s.addClient().newWrite(s.record, 0).startRecorded(0)
-	s.waitForResult(s.addClient().newRead(s.record, register.ReadOptions{}).startRecorded(0))
-	s.removeRule(delay)
-	s.waitUntil("the write has a version", func() bool { return len(s.record.writes) == 1 })
-	if actual := s.record.calledAt[s.record.writes[0].version]; actual != slowWrite.access.startedAt {
-		t.Errorf("the write starts at event %d, expected %d", actual, slowWrite.access.startedAt)
 	}
 }

@@ -76,6 +76,7 @@ func (r *run) restoreQuorum() (restored, silent serverSet) {
 			panic(err)
 		}
 	}
+	r.ensureActivation()
 	r.startProbes()
 	return getServerSet(correct...) &^ silent, silent
 }

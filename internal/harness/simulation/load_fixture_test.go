@@ -124,10 +124,7 @@ func (s *loadScript) startOperation() {
 // publishMap gives servers a new map with the same members, as key activate does.
 func (s *loadScript) publishMap(servers []*server) {
 	current := s.adminStore.Map()
-	next, err := cluster.SignMap(cluster.Map{
-		ClusterID: current.ClusterID, Epoch: current.Epoch + 1, Faults: current.Faults, GroupSize: current.GroupSize,
-		PartitionCount: current.PartitionCount, Servers: current.Servers,
-	}, signingKey)
+	next, err := cluster.SignMap(current.NewSuccessor(current.Servers, nil), signingKey)
 	if err == nil {
 		err = s.adminStore.PublishMap(next)
 	}

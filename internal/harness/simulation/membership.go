@@ -35,7 +35,7 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 	s.tracef("%s changes the membership to %v", change.host.name, target)
 	change.host.Go(func() {
 		err := register.ErrUnavailable
-		_ = change.host.finishUpgrade() // Apply fails if this has signed no map.
+		change.host.repeatFinishUpgrade()
 		for errors.Is(err, register.ErrUnavailable) && change.host.err == nil {
 			err = membership.Apply(change.host, membership.Options{Target: target, SigningKey: signingKey})
 			if errors.Is(err, cluster.ErrAwaitsRestore) && s.adminStore.Map().Recovery.IsAwaitingRestore() {

@@ -147,7 +147,7 @@ func TestRestartedGroupCopiesNoDroppedVersionToAnEmptyMember(t *testing.T) {
 	s.require(countPending(s.record, s.servers[0]) == 0, "an active server holds a dropped version")
 }
 
-// The Fetch that renews the incomplete member's acknowledgement shows its dropped version as committed.
+// The incomplete member shows its dropped version as committed.
 func TestDroppedVersionAndLiarsProveNoStability(t *testing.T) {
 	s, _ := newDetachedDisksScript(t)
 	s.recoverWithoutResuming()
@@ -158,8 +158,9 @@ func TestDroppedVersionAndLiarsProveNoStability(t *testing.T) {
 	s.removeManifests(s.servers[0])
 	s.startLying(commitNewest, commitNewest)
 	s.dropStores(s.servers[1], s.servers[4], s.servers[5], s.servers[6])
-	renewals, removals := s.collectReplies(s.servers[0], wire.KindFetch), s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindRemove}})
+	stores := s.collectReplies(s.servers[0], wire.KindStore)
+	removals := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindRemove}})
 	s.startDefaultAgent()
 	s.requireNever("a catch-up's read has finished without a write quorum", func() bool { return len(removals.held) > 0 })
-	s.require(len(*renewals) > 0, "no read has renewed the member's acknowledgement")
+	s.require(len(*stores) > 0, "no write-back has reached the member")
 }

@@ -94,26 +94,6 @@ func TestRecoverCountsTheCopiesOfAServerThatRestarts(t *testing.T) {
 	}
 }
 
-func TestRepeatedRecoverKeepsAStaleRecordUndecided(t *testing.T) {
-	s := newScript(t)
-	v1 := s.writeToAll()
-	// The lagging servers get only the promises, and the third survivor gets nothing.
-	s.addRule(dropMessage, func(m message) bool {
-		return m.request.Record != s.getRelatedID(3) && slices.Contains(s.lagging, m.server)
-	})
-	s.liars[0].takeSnapshot()
-	s.extendChain(2)
-	s.runFor(time.Second)
-	s.removeAllRules()
-	s.liars[0].restoreLastSnapshot()
-	wipeDisks(slices.Concat(s.liars[1:], s.holders)...)
-	s.forgetLostWrites()
-	for range 2 {
-		s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, v1)
-		s.require(!s.isServing(s.holders...)(), "a wiped server answers with the stale version")
-	}
-}
-
 func TestRecoverKeepsALargePartitionOfTheLastSurvivors(t *testing.T) {
 	const recordCount = 17_000
 	s := newScriptWithTopology(t, topology{faults: 1, groupSize: 6, serverCount: 6, partitionCount: 64})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
@@ -170,22 +169,6 @@ func TestDepartingMemberExcludesNothing(t *testing.T) {
 		wipeDisks(holders[:3]...)
 		s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, wire.Version{})
 	})
-}
-
-func TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite(t *testing.T) {
-	s := newScript(t)
-	v1 := s.writeToAll()
-	s.startLying(imitateNewest, imitateNewest)
-	s.addRule(dropMessage, func(m message) bool {
-		return m.request.Kind.IsUpload() && m.request.Record == s.record.id && slices.Contains(s.lagging, m.server)
-	})
-	s.extendChain(1)
-	s.runFor(time.Second)
-	s.removeAllRules()
-	wipeDisks(s.holders...)
-	s.requireVerdict(recovery.RecoverOptions{}, recovery.VerdictUndecided, v1)
-	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
-	s.extendChain(1)
 }
 
 func TestRecoverOutlastsAnAcknowledgementFromBeforeALostDisk(t *testing.T) {

@@ -31,7 +31,7 @@ func newLostRecordScript(t *testing.T) *script {
 
 func TestSettleOfALostRecordNeedsItsKey(t *testing.T) {
 	s := newLostRecordScript(t)
-	err := s.waitForCommand(s.startSettle(s.drawCandidate, s.record.id))
+	err := s.waitForCommand(s.startSettle(s.drawCandidate, s.holders[0].replica.Status().Undecided...))
 	s.require(errors.Is(err, recovery.ErrUnidentified), "settle returned %v, expected %v", err, recovery.ErrUnidentified)
 	s.requireSuccess(s.startSettleWithKeys(s.drawCandidate, nil, []wire.RecordID{s.record.id}))
 	s.require(s.areAllServersActive(), "a register is still undecided")

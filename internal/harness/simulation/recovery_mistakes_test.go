@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/recovery"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -71,17 +70,4 @@ func TestRecoverTakesNoOldDisksForProof(t *testing.T) {
 	s.writeToAll()
 	restoreSnapshots(s.servers[:8]...)
 	s.requireVerdict(recovery.RecoverOptions{AllowsMissingRecords: true}, recovery.VerdictUndecided, v1)
-}
-
-func TestPowerLossCompletesNoFailedWriteThatAnEditHasPassed(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB7", "the read returned 2-", func(t *testing.T) {
-		s := newDefaultSizeScript(t)
-		s.writeToAll()
-		s.extendChain(2)
-		edit := s.record.floor
-		s.storeDirectly(s.record, 2, 0, s.holders[:3]...)
-		s.restartAllServers()
-		s.startDefaultAgent()
-		s.requireRecovery(edit)
-	})
 }

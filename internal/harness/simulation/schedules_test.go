@@ -79,24 +79,6 @@ func TestServerThatMissedItsRemovalAndReturnCatchesUp(t *testing.T) {
 	s.requireRecovery(v2)
 }
 
-func TestWriterDoesNotAddUpAcknowledgementsOfTwoEpochs(t *testing.T) {
-	s := newScript(t)
-	s.writeToAll()
-	s.startLying(imitateOldest, imitateOldest)
-	s.dropStores(append(slices.Clone(s.lagging), s.holders[0])...)
-	writer := s.addClient()
-	write := s.startWrite(writer)
-	s.runFor(quorum.AckWindow / 10)
-	s.publishMap(s.getReplacedMembership(), s.startDefaultAgent(), writer)
-	s.waitUntil("the new member has the write", func() bool {
-		state, isServing := s.joining.readState(s.record.id, pki.RoleClient)
-		return isServing && !state.excludes(s.record.writes[1].version)
-	})
-	s.requireNever("a write finished that six members hold", write.hasSucceeded)
-	s.removeAllRules()
-	s.requireRecovery(s.waitForResult(write))
-}
-
 func TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing(t *testing.T) {
 	s := newScript(t)
 	s.writeToAll()

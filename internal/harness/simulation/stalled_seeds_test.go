@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
 )
@@ -29,13 +28,9 @@ func TestUndecidedRecordsAreReportedSoonDespiteASilentMember(t *testing.T) {
 	s.require(s.now-startedAt <= interventionDelay/2, "the catch-up took %v, expected at most %v", s.now-startedAt, interventionDelay/2)
 }
 
-// Seed 71866281: three clients at 2 Mbit/s update one record of 128 KiB without the queue. Their copies alone need 35 s.
+// Seed 71866281: three clients at 2 Mbit/s update one record of 128 KiB without the queue.
 // The limit leaves 5 s of progressTimeout for the seed's other operations.
-func TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB19", "the duration of calls .* expected at most", func(t *testing.T) { checkThreeLargeUpdates(t, 55) })
-}
-
-func TestThreeLargeUpdatesOnSlowLinksFinish(t *testing.T) { checkThreeLargeUpdates(t, 75) }
+func TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute(t *testing.T) { checkThreeLargeUpdates(t, 55) }
 
 func checkThreeLargeUpdates(t *testing.T, maxSeconds float64) {
 	for _, startInterval := range []time.Duration{0, 200 * time.Millisecond, time.Second, 3 * time.Second, 5 * time.Second, 5500 * time.Millisecond} {

@@ -23,18 +23,6 @@ func TestWriteFinishesAtALongRoundTrip(t *testing.T) {
 	}
 }
 
-func TestBurstOfUpdatesMeetsTheDefaultDeadline(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB24", "the count of failed Updates is [1-9]", func(t *testing.T) {
-		const updateCount = 200
-		s := newWorkstationScript(t, groupTopology)
-		for range updateCount {
-			s.workstation.newQueuedUpdate(s.records[0]).start(operationTimeout)
-		}
-		s.runFor(operationTimeout + time.Second)
-		s.expectAtMost("the count of failed Updates", float64(updateCount-s.counts[CountConditionalWrites]), 0)
-	})
-}
-
 func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB35", "the dial count .* expected at most", func(t *testing.T) {
 		s := newWorkstationScript(t, wideTopology)

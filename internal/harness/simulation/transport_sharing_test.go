@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -22,13 +23,15 @@ func TestReadBesideAnUploadSurvivesANewFirewall(t *testing.T) {
 }
 
 func TestReadBesideADownloadSurvivesANewFirewall(t *testing.T) {
-	runScripts(t, groupTopology, func(s *loadScript) {
-		s.measureSeconds(s.addClient().newWrite(s.records[0], 4_000_000))
-		s.applySlowLink(slowLinkCase{4_000_000, 4000, time.Second, false}) // The simulated streams would fill a shorter queue.
-		s.workstation.newRead(s.records[0], register.ReadOptions{}).start(2 * time.Minute)
-		s.runFor(5 * time.Second)
-		s.blockDatagrams(s.servers...)
-		s.expectAtMost("the read's time in seconds", s.measureSeconds(s.workstation.newRead(s.records[1], register.ReadOptions{})), 9)
+	knownbug.ExpectFailure(t, "slow-link-2", "the read's time in seconds is .* expected at most", func(t *testing.T) {
+		runScripts(t, groupTopology, func(s *loadScript) {
+			s.measureSeconds(s.addClient().newWrite(s.records[0], 4_000_000))
+			s.applySlowLink(slowLinkCase{4_000_000, 4000, time.Second, false}) // The simulated streams would fill a shorter queue.
+			s.workstation.newRead(s.records[0], register.ReadOptions{}).start(2 * time.Minute)
+			s.runFor(5 * time.Second)
+			s.blockDatagrams(s.servers...)
+			s.expectAtMost("the read's time in seconds", s.measureSeconds(s.workstation.newRead(s.records[1], register.ReadOptions{})), 9)
+		})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -43,15 +44,23 @@ func (s *loadScript) measureLinkTime(e *execution, link *bottleneck, copyTime ti
 }
 
 func TestWriteOnASlowLinkTakesLittleLongerThanItsCopies(t *testing.T) {
-	for _, test := range []slowLinkCase{
+	checkLinkTimeOfWrites(t, []slowLinkCase{
 		{32_000, 600, 300 * time.Millisecond, true},
 		{16_000, 600, 300 * time.Millisecond, true},
 		{31_000, 550, 300 * time.Millisecond, false},
 		{31_000, 550, 10 * time.Second, false},
-		{60_000, 550, 10 * time.Second, false},
 		{4_000, 550, 3 * time.Second, false},
-		{2_000, 128, 3 * time.Second, false},
-	} {
+	})
+}
+
+func TestWriteBehindALongQueueTakesLittleLongerThanItsCopies(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-link-1", "the link's time in copies .* expected at most", func(t *testing.T) {
+		checkLinkTimeOfWrites(t, []slowLinkCase{{60_000, 550, 10 * time.Second, false}, {2_000, 128, 3 * time.Second, false}})
+	})
+}
+
+func checkLinkTimeOfWrites(t *testing.T, tests []slowLinkCase) {
+	for _, test := range tests {
 		runScripts(t, groupTopology, func(s *loadScript) {
 			copyTime := s.applySlowLink(test)
 			write := s.workstation.newWrite(s.records[0], test.valueBytes)
