@@ -93,6 +93,29 @@ func (i *Input) findInterruptedWrites() map[uint32]time.Duration {
 	return interruptedAt
 }
 
+// editKey identifies a conditional write by the end of the read before it.
+type editKey struct {
+	client, key uint32
+	readEnd     time.Duration
+}
+
+// findFailedEditArrivals returns the arrival of the read before each failed conditional write. Both share one timeout.
+func (i *Input) findFailedEditArrivals() map[editKey]time.Duration {
+	arrivals := map[editKey]time.Duration{}
+	for operation := range i.measuredOperations {
+		if operation.IsConditional && operation.Outcome != history.Succeeded {
+			arrivals[editKey{operation.Client, operation.Key, operation.Scheduled}] = operation.Scheduled
+		}
+	}
+	for operation := range i.measuredOperations {
+		edit := editKey{operation.Client, operation.Key, operation.Return}
+		if _, hasFailed := arrivals[edit]; hasFailed && operation.Kind == history.Read {
+			arrivals[edit] = operation.Scheduled
+		}
+	}
+	return arrivals
+}
+
 func (r *Report) addAvailability(input *Input) {
 	const kindCount = 2
 	interruptedAt := input.findInterruptedWrites()
@@ -106,7 +129,13 @@ func (r *Report) addAvailability(input *Input) {
 	for index := range rows {
 		rows[index].Name = fmt.Sprintf("%ss of %s", history.Kind(index%kindCount), input.Plan.Workloads[index/kindCount].Name)
 	}
+	editArrivals := input.findFailedEditArrivals()
 	for operation := range input.measuredOperations {
+		if operation.IsConditional && operation.Outcome != history.Succeeded {
+			edit := *operation
+			edit.Scheduled = editArrivals[editKey{edit.Client, edit.Key, edit.Scheduled}]
+			operation = &edit
+		}
 		row := &rows[kindCount*int(operation.Workload)+int(operation.Kind)]
 		if !input.isSteady(operation) || (input.HasQuorum != nil && !input.HasQuorum(operation)) {
 			row.ExcludedCount++

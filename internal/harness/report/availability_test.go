@@ -47,6 +47,19 @@ func TestOnlyAnInterruptedWriteExplainsAFailedRead(t *testing.T) {
 	}
 }
 
+func TestFailedEditNeedsAQuorumSinceItsRead(t *testing.T) {
+	late, other := newTimedOperation(history.Write, 0, 20, history.Unavailable), newTimedOperation(history.Write, 1, 21, history.Unavailable)
+	late.IsConditional, other.IsConditional = true, true
+	input := newAvailabilityInput(t, late, newTimedOperation(history.Read, 0, 19, history.Succeeded),
+		other, newTimedOperation(history.Read, 1, 20, history.Succeeded))
+	input.HasQuorum = func(operation *history.Operation) bool { return operation.Scheduled >= 20*time.Second }
+	var r Report
+	r.addAvailability(input)
+	if expected := (Availability{Name: "writes of ward", Count: 1, FailureCount: 1, ExcludedCount: 1}); r.WithQuorum[1] != expected {
+		t.Errorf("the row is %+v, expected %+v", r.WithQuorum[1], expected)
+	}
+}
+
 func TestSteadyFiguresOmitOnlyTheOutageAndItsAllowance(t *testing.T) {
 	var operations []history.Operation
 	for second := range 60 {
