@@ -32,3 +32,15 @@ The cost is that random faults, which wait for recoveries, work only in a cluste
 
 A recording is a JSON line followed by varints: 29 bytes per operation against 56 in memory. Eight of them are the random value ID.
 40 million synthetic operations decoded in 7 s on one core, and the process that encoded, decoded and checked them peaked at 11 GB.
+
+## A power loss within a run
+
+The whole contract has lies and pauses on both sides of a power loss, which also ends each machine's injector.
+The machine therefore saves the run's start and arguments, and `inject --resume` derives the rest of the schedule from them. No process accepts commands.
+
+**Question for a rehearsal on separate machines.** One host has shown that the steps fit together, with SIGKILL for the power loss. It cannot show:
+
+1. whether a machine resumes after a loss of its unsynced writes, and how soon servers with 2.1 million records of 2 KB then serve;
+2. whether that data, written through tunnels with an MTU of 1,500, fits in a disk of 8 GiB and in the 25 minutes of a run.
+
+The smallest cluster that answers both has 12 servers with the data and the rate of `national-tenth`.
