@@ -15,6 +15,9 @@ func (e *exchange) alterControlReply(reply *wire.Reply) {
 	if reply.Terms != nil {
 		reply.Terms = e.alterTerms(*reply.Terms)
 	}
+	if reply.Batch != nil {
+		reply.Batch = e.alterBatch(reply.Batch)
+	}
 	if reply.Control != nil {
 		control := *reply.Control
 		reply.Control = &control
@@ -40,6 +43,23 @@ func (e *exchange) alterControlReply(reply *wire.Reply) {
 		}
 	}
 	e.send(reply)
+}
+
+// alterBatch changes the payloads in the reply to a FetchBatch.
+func (e *exchange) alterBatch(batch *wire.Batch) *wire.Batch {
+	payloads := slices.Clone(batch.Payloads)
+	for index := range payloads {
+		switch e.behavior {
+		case Forge, Inflate, FalseCommit:
+			forged := deriveBytes(e.salt, 0, payloads[index].Value)
+			payloads[index].Value = forged[:]
+		case WrongRecord:
+			payloads[index] = batch.Payloads[(index+1)%len(payloads)]
+		case NotFound, WithholdValue:
+			payloads[index] = wire.Payload{}
+		}
+	}
+	return &wire.Batch{Payloads: payloads}
 }
 
 func (e *exchange) alterSummaries(summaries []wire.Summary) []wire.Summary {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -60,7 +61,7 @@ func (a *adversary) handleCall(c *call) {
 	case selected == useBehavior:
 		a.applyBehavior(c)
 		return
-	case kind.IsUpload() || kind == wire.KindCommit || isActivationStep(kind) || kind == wire.KindExchange:
+	case kind.IsUpload() || kind == wire.KindInstallBatch || kind == wire.KindCommit || isActivationStep(kind) || kind == wire.KindExchange:
 		// The real replica keeps up, because the server becomes honest at the end of some runs.
 		c.server.execute(pki.RoleRepair, request, responderFunc(func(*wire.Reply) {}))
 		reply.Superseded, reply.Map = a.random.IntN(2) == 0, c.host.store.Map().ID()
@@ -72,6 +73,8 @@ func (a *adversary) handleCall(c *call) {
 		reply.Terms = a.inventTerms(c, selected)
 	case request.Minimum.IsExclusive():
 		reply = a.answerWriter(c, selected)
+	case kind == wire.KindFetchBatch:
+		reply.Batch = a.inventBatch(c, selected)
 	case kind == wire.KindHeartbeat:
 		reply.AgentIDs = a.inventAgentIDs()
 	case kind.IsCommand(): // It acknowledges, and changes nothing.
@@ -232,6 +235,26 @@ func (a *adversary) imitateListing(c *call, selected strategy) *wire.Reply {
 		entries[0].Record[len(wire.RecordID{})-1] += byte(a.random.IntN(2))
 	}
 	return reply
+}
+
+// inventBatch returns a prefix of the requested payloads. Some are forged, empty, or those of other versions.
+func (a *adversary) inventBatch(c *call, selected strategy) *wire.Batch {
+	records := c.request.Batch.Records
+	batch := cmp.Or(a.imitate(selected, records[0], *c.request).Batch, &wire.Batch{})
+	if selected != inventState {
+		return batch
+	}
+	batch.Payloads = batch.Payloads[:a.random.IntN(len(batch.Payloads)+1)]
+	for index := range batch.Payloads {
+		r := a.sim.getRecord(records[index])
+		switch other := a.drawWrite(r); a.random.IntN(3) {
+		case 0:
+			batch.Payloads[index].Value = other.value
+		case 1:
+			batch.Payloads[index].Table = r.ballots.tables[other.version.TableDigest]
+		}
+	}
+	return batch
 }
 
 // drawWrite returns the zero version, a forgery, or a version that a client wrote, mostly a recent one.

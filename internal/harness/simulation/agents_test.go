@@ -82,8 +82,8 @@ func (s *script) measureSharedRefill(recordCount int, soloDuration time.Duration
 	target := s.holders[0]
 	installCount := 0
 	s.addRule(dropMessage, func(m message) bool {
-		if m.reply != nil && m.request.Kind == wire.KindInstall && m.server == target {
-			installCount++
+		if m.reply != nil && m.server == target {
+			m.forEachUpload(func(*call) { installCount++ })
 		}
 		return false
 	})

@@ -32,8 +32,8 @@ func (c copyTimes) getDuration() time.Duration { return c[len(c)-1] - c[0] }
 func (s *script) measureRefills(targets ...*server) map[*server]copyTimes {
 	refills := map[*server]copyTimes{}
 	defer s.removeRule(s.addRule(dropMessage, func(m message) bool {
-		if m.reply == nil && m.request.Kind.IsUpload() {
-			refills[m.server] = append(refills[m.server], s.now)
+		if m.reply == nil {
+			m.forEachUpload(func(*call) { refills[m.server] = append(refills[m.server], s.now) })
 		}
 		return false
 	}))

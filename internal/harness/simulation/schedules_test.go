@@ -87,6 +87,7 @@ func TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing(t *testing.T) {
 	target, source := s.holders[0], s.holders[1]
 	diskLosses["empty"](target)
 	agent := s.startDefaultAgent()
+	s.interruptLink(refuseMessage, link{from: agent, kinds: []wire.Kind{wire.KindFetchBatch}}) // so that it reads the record
 	reads := []wire.Kind{wire.KindRead}
 	s.interruptLink(dropMessage, link{from: agent, to: s.holders[2:], kinds: reads})
 	delay := s.interruptLink(holdMessage, link{from: agent, to: []*server{source, target}, kinds: reads})

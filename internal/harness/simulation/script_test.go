@@ -101,6 +101,7 @@ func matchesKind(actual wire.Kind, expected ...wire.Kind) bool {
 var relatedKinds = map[wire.Kind]wire.Kind{
 	wire.KindSketch:            wire.KindSummarize,
 	wire.KindInstall:           wire.KindStore,
+	wire.KindInstallBatch:      wire.KindStore,
 	wire.KindMarkStaleDisk:     wire.KindStatus,
 	wire.KindChangeDirectoryID: wire.KindStatus,
 	wire.KindAcceptDisk:        wire.KindStatus,

@@ -122,7 +122,9 @@ func TestSettleCountsNoConfirmationFromBeforeALostDisk(t *testing.T) {
 func TestSettleWithAStoppedClockCountsNoLostCopy(t *testing.T) {
 	s := newUndecidedScript(t)
 	// An agent would complete the write during the pause.
-	s.addRule(refuseMessage, func(m message) bool { return m.host.role == pki.RoleRepair && m.request.Kind.IsUpload() })
+	s.addRule(refuseMessage, func(m message) bool {
+		return m.host.role == pki.RoleRepair && matchesKind(m.request.Kind, wire.KindStore)
+	})
 	s.loseDiskDuringSettle(2 * quorum.AckWindow)
 }
 

@@ -67,6 +67,9 @@ var permittedSenders = [256]senders{
 	wire.KindMarkIncomplete:    administrator,
 	wire.KindConfirmCopies:     administrator,
 
+	wire.KindFetchBatch:   operators,
+	wire.KindInstallBatch: operators,
+
 	wire.KindEndorse: repairAgent,
 	wire.KindAdmit:   repairAgent,
 }

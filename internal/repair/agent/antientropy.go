@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/ownership"
 	"pickett.example/maskstore/internal/repair/scan"
 	"pickett.example/maskstore/internal/repair/task"
@@ -107,14 +108,28 @@ func (r *serverRepair) repairPartitions(partitions []uint32, backlog *backlogEst
 func (r *serverRepair) repairPartition(partition uint32, backlog *backlogEstimate) error {
 	r.watch.pace.Wait(r.agent.env)
 	copiedCount := 0
-	err := r.CopyMissedRecords(partition, func(found verdict.Difference) error {
-		backlog.foundRecordCount++
-		if err := r.repairRecord(found); err != nil {
+	finishCopy := func(record wire.RecordID, version wire.Version) error {
+		if err := r.verifyCopy(record, version); err != nil {
 			return err
 		}
 		backlog.copiedRecordCount++
 		copiedCount++
 		return nil
+	}
+	err := r.CopyMissedRecords(partition, scan.CopySteps{
+		BeforeCopy: func() error {
+			backlog.foundRecordCount++
+			r.watch.pace.Wait(r.agent.env)
+			return nil
+		},
+		CopyByVote: func(found verdict.Difference) error {
+			version, err := r.CopyRecord(found.Record)
+			if err != nil {
+				return err
+			}
+			return finishCopy(found.Record, version)
+		},
+		AfterBatch: finishCopy,
 	})
 	if errors.Is(err, scan.ErrTargetFailed) {
 		return err
@@ -128,19 +143,14 @@ func (r *serverRepair) repairPartition(partition uint32, backlog *backlogEstimat
 	return nil
 }
 
-// repairRecord also verifies the first, second, fourth copy and so on.
-func (r *serverRepair) repairRecord(found verdict.Difference) error {
-	r.watch.pace.Wait(r.agent.env)
-	version, err := r.CopyRecord(found.Record)
-	if err != nil {
-		return err
-	}
+// verifyCopy checks that the target reports the first, second, fourth copy and so on.
+func (r *serverRepair) verifyCopy(record wire.RecordID, version wire.Version) error {
 	r.idleScanCount = 0
 	r.copyCount++
 	if r.copyCount&(r.copyCount-1) != 0 {
 		return nil
 	}
-	if err := r.agent.detector.VerifyStore(r.ClusterMap, r.Target, found.Record, version); err != nil {
+	if err := r.agent.detector.VerifyStore(r.ClusterMap, r.Target, record, version); err != nil {
 		return fmt.Errorf("%w: %w", scan.ErrTargetFailed, err)
 	}
 	return nil

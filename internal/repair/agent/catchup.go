@@ -210,11 +210,9 @@ func (c *catchUp) copyDuringWait() {
 		if err := checkDeadline(); err != nil || !c.agent.roster.IsOwner(partition) {
 			return err
 		}
-		return copier.CopyMissedRecords(partition, func(found verdict.Difference) error {
-			if err := beforeCopy(partition); err != nil {
-				return err
-			}
-			return copier.CopyDifference(found)
+		return copier.CopyMissedRecords(partition, scan.CopySteps{
+			BeforeCopy: func() error { return beforeCopy(partition) },
+			CopyByVote: copier.CopyDifference,
 		})
 	})
 	if c.earlyCopiesEnded != nil {

@@ -203,10 +203,20 @@ func (p *catchUpPass) catchUpPage(pager *scan.Pager, page *verdict.Comparison, u
 			p.recordFailure(fmt.Errorf("record %s: %w", found.Record, scan.ErrUndecided))
 		}
 	}
-	return task.RunEach(p.CopySlots, decidable, func(found verdict.Difference) error {
-		if p.catchUp.getRefillBudget().waitForCopy(p.env, pager.Partition); p.catchUp.isCanceled {
+	steps := scan.CopySteps{BeforeCopy: func() error {
+		p.catchUp.getRefillBudget().waitForCopy(p.env, pager.Partition)
+		if p.catchUp.isCanceled {
 			return errCanceled
 		}
+		return nil
+	}}
+	steps.AfterBatch = func(record wire.RecordID, _ wire.Version) error {
+		if page.TargetState == wire.StateActive {
+			p.queueRecordActivation(record)
+		}
+		return nil
+	}
+	steps.CopyByVote = func(found verdict.Difference) error {
 		// An attempt with only the active sources would abandon a slow transfer.
 		timeout := p.getReadTimeout(page, found.Record, len(unresolved.undecided))
 		err := p.catchUpRecord(pager, page.MayActiveSourcesDecide(found, pager.Rule) && timeout <= remote.ValueTimeout, found, timeout)
@@ -222,7 +232,8 @@ func (p *catchUpPass) catchUpPage(pager *scan.Pager, page *verdict.Comparison, u
 			p.queueRecordActivation(found.Record)
 		}
 		return err
-	})
+	}
+	return p.CopyDifferences(decidable, steps)
 }
 
 // getReadTimeout is short while the whole partition waits for the read, because each record that cannot be decided

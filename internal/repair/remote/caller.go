@@ -72,7 +72,7 @@ type peer struct {
 // The size of an announced list is unknown. A real connection that stops delivering it fails sooner.
 func (p *peer) getTimeout(request *wire.Request) time.Duration {
 	switch {
-	case request.Kind.IsUpload() || request.ValueChoice != wire.ValueNone:
+	case request.Kind.IsUpload() || request.ValueChoice != wire.ValueNone || request.Batch != nil:
 		return GetTransferTimeout(request.GetPayloadBytes())
 	case request.Kind != wire.KindExchange:
 	case p.announcedVersion > request.Control.RevocationVersion:
@@ -94,9 +94,9 @@ func (c *Caller) getPeer(serverID string) *peer {
 	return c.peers[serverID]
 }
 
-// send calls done with a reply whose status is wire.StatusOK, or with an error.
+// Send calls done with a reply whose status is wire.StatusOK, or with an error.
 // It may call done before it returns.
-func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
+func (c *Caller) Send(server cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
 	peer, now := c.getPeer(server.ID), c.env.Now()
 	finish := func(reply *wire.Reply, err error) {
 		if err == nil {
@@ -172,7 +172,7 @@ func (c *Caller) Call(server cluster.Server, request *wire.Request) (reply *wire
 
 // SendCommand sends command under the current map, and does not wait for its result.
 func (c *Caller) SendCommand(server cluster.Server, command wire.Command) {
-	c.send(server, wire.NewCommandRequest(c.env.Store().Map().ID(), command), func(*wire.Reply, error) {})
+	c.Send(server, wire.NewCommandRequest(c.env.Store().Map().ID(), command), func(*wire.Reply, error) {})
 }
 
 // FanOut is one request to each of several servers.

@@ -15,15 +15,15 @@ type sharedCall struct {
 	waiters []func(*wire.Reply, error)
 }
 
-// sendShared is send, unless shared already has a call to server. shared may be nil.
+// sendShared is Send, unless shared already has a call to server. shared may be nil.
 func (c *Caller) sendShared(shared SharedCalls, server cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
 	switch call := shared[server.ID]; {
 	case shared == nil:
-		c.send(server, request, done)
+		c.Send(server, request, done)
 	case call == nil:
 		call = &sharedCall{}
 		shared[server.ID], call.waiters = call, append(call.waiters, done)
-		c.send(server, request, call.finish)
+		c.Send(server, request, call.finish)
 	case call.waiters != nil:
 		call.waiters = append(call.waiters, done)
 	default:

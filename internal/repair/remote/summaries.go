@@ -47,7 +47,7 @@ func (t *summaryTransfer) sendBatch() {
 	limit, sentAt := cmp.Or(peer.batchSize, initialBatchSize), env.Now()
 	batch := t.remaining[:min(limit, len(t.remaining))]
 	request := &wire.Request{Kind: wire.KindSummarize, Map: t.mapID, Control: &wire.ControlRequest{Partitions: batch}}
-	t.caller.send(t.server, request, func(reply *wire.Reply, err error) {
+	t.caller.Send(t.server, request, func(reply *wire.Reply, err error) {
 		if elapsed := env.Now() - sentAt; elapsed > batchDuration || err == nil && len(batch) == limit {
 			peer.batchSize = max(minBatchSize, int(time.Duration(len(batch))*batchDuration/max(elapsed, batchDuration/maxBatchGrowth)))
 		}

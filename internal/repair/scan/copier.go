@@ -24,6 +24,9 @@ const (
 // MaxCopyCountPerTarget bounds one agent's concurrent copies of single records to one target.
 const MaxCopyCountPerTarget = 256
 
+// maxWindowBytes bounds the batches of one agent for one target. It fills 1 Gbit/s at a round trip of 30 ms.
+const maxWindowBytes = 8 << 20
+
 // maxAgentSpeedup bounds the concurrency of all agents for one target, as a multiple of a single agent's.
 // Hundreds of agents therefore overload no target, and a Byzantine one cannot make them overload its sources.
 const maxAgentSpeedup = 8
@@ -41,6 +44,9 @@ type Copier struct {
 	SkipsLargeValues bool
 	// ReportExcluded, if set, receives the target's excluded versions in each page that CopyMissedRecords compares.
 	ReportExcluded func([]verdict.ExcludedVersions)
+
+	window  *copyWindow
+	sources sourceSelector
 }
 
 // ValueBudget estimates how many values fit in maxValueBytes. It assumes the largest size until it has seen smaller values.
@@ -83,6 +89,11 @@ func (r *Replicator) NewCopier(clusterMap *cluster.Map, target cluster.Server) *
 	c.CopySlots = task.NewVariableSemaphore(r.env, func() int {
 		return min(c.scaleLimit(MaxCopyCountPerTarget), getShare(load.values.GetCopyLimit()))
 	})
+	c.window = newCopyWindow(r.env, func() int {
+		// The batches of all agents together stay below the target's limit on unsynced Stores, which clients share.
+		return min(maxWindowBytes, int(maxValueBytes*c.AgentShare), getShare(maxValueBytes))
+	})
+	c.sources.costs = map[string]time.Duration{}
 	return c
 }
 
@@ -142,9 +153,9 @@ func (c *Copier) FetchFromGroup(record wire.RecordID, version wire.Version) (rem
 	return fetched, nil
 }
 
-// CopyMissedRecords calls CopyRecord for the records of partition that more than b sources have and the target lacks.
-// It never activates the target, so it need not wait for CatchUpDelay. An error of CopyRecord ends the partition.
-func (c *Copier) CopyMissedRecords(partition uint32, copyRecord func(verdict.Difference) error) error {
+// CopyMissedRecords is CopyDifferences for the records of partition that more than b sources have and the target lacks.
+// It never activates the target, so it need not wait for CatchUpDelay.
+func (c *Copier) CopyMissedRecords(partition uint32, steps CopySteps) error {
 	pager := c.NewPager(c.ClusterMap, partition, &c.Target)
 	if pager.Target < pager.Rule.GroupSize {
 		pager.selectDisputedRecords()
@@ -157,7 +168,7 @@ func (c *Copier) CopyMissedRecords(partition uint32, copyRecord func(verdict.Dif
 		if c.ReportExcluded != nil {
 			c.ReportExcluded(page.Excluded)
 		}
-		if err := task.RunEach(c.CopySlots, page.Missed, copyRecord); err != nil {
+		if err := c.CopyDifferences(page.Missed, steps); err != nil {
 			return err
 		}
 	}

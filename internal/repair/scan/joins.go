@@ -43,7 +43,7 @@ func (r *Replicator) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPart
 		defer copier.Close()
 		err := task.RunEach(copier.ScanSlots, join.Partitions, func(partition uint32) error {
 			defer reportPartition()
-			return copier.CopyMissedRecords(partition, copier.CopyDifference)
+			return copier.CopyMissedRecords(partition, CopySteps{CopyByVote: copier.CopyDifference})
 		})
 		if errors.Is(err, ErrTargetFailed) {
 			failed = append(failed, join.Server)

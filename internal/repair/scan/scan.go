@@ -118,7 +118,9 @@ func (s *Pager) collectListings() (listings []*wire.Reply, hasAllReplies bool) {
 		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
 		IsComplete: func() bool {
 			page := compare(verdict.SourceRule{Thresholds: s.Rule.Thresholds, IsCatchUp: s.Rule.IsCatchUp})
-			return hasTargetFailed || !s.AwaitsAll && page != nil && page.IsFull && page.OpenCount == 0
+			isDecided := page != nil && page.IsFull && page.OpenCount == 0
+			// Further listings may spare a target the reads that lying ones would cause.
+			return hasTargetFailed || (!s.AwaitsAll && isDecided && (!page.NeedsVotes || s.Target == verdict.NoMember))
 		},
 		IsSufficient: func() bool {
 			page := compare(s.Rule)

@@ -24,6 +24,7 @@ type Comparison struct {
 	Excluded          []ExcludedVersions // of the target
 	Decided           []wire.RecordID    // undecided records of an active target for which enough do
 	OpenCount         int                // differences that at most b sources cause, or that are undecidable
+	NeedsVotes        bool               // some missed record has no stable copy
 	hasVouchedRecord  bool               // b+1 members list some record
 	HasAllReplies     bool               // every server has sent its listing or failed
 	IsFull            bool               // no further listing would extend the page, or a correct source's page ends within it
@@ -35,6 +36,7 @@ type Difference struct {
 	TargetState wire.State
 	Vouched     []wire.Version // versions that b+1 members list and the target lacks
 	Unconfirmed wire.Version   // see findUnconfirmedVersion
+	Stable      StableCopy     // zero unless Unconfirmed is
 
 	IsUndecidable bool
 	// MayBeTruncated means that TargetState may be incomplete only because the target's listing omits pending versions.
@@ -148,17 +150,8 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	if target != NoMember && entries[target] != nil {
 		targetEntry = entries[target]
 	}
-	var sources Tally
-	listerCount := 0
-	for member, listing := range listings[:rule.GroupSize] {
-		if entry := entries[member]; entry != nil {
-			listerCount++
-			sources.Add(max(listing.State, entry.State), Covers(targetEntry, entry))
-		} else if listing != nil && GetListingEnd(listing).Compare(record) >= 0 {
-			sources.Add(listing.State, true)
-		}
-	}
-	c.hasVouchedRecord = c.hasVouchedRecord || listerCount >= rule.Vouch
+	sources := countSources(record, targetEntry, listings[:rule.GroupSize], entries)
+	c.hasVouchedRecord = c.hasVouchedRecord || countListers(entries[:rule.GroupSize]) >= rule.Vouch
 	targetState := max(c.TargetState, targetEntry.State)
 	found := Difference{Record: record, TargetState: targetState}
 	isCurrent, isMissed := rule.IsEnough(sources), sources.DifferingCount > rule.Faults
@@ -168,6 +161,9 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		found.MayBeTruncated = c.TargetState != wire.StateIncomplete && len(targetEntry.Pending) > 0
 	}
 	if !isCurrent || isMissed {
+		if found.Unconfirmed.IsZero() {
+			found.Stable = findStableCopy(record, targetEntry, listings, entries, rule)
+		}
 		found.Vouched = slices.DeleteFunc(FindVouchedVersions(selectCompleteEntries(listings, entries[:rule.GroupSize]), rule.Vouch), func(version wire.Version) bool {
 			return HoldsVersion(targetEntry.Committed, targetEntry.Pending, version) ||
 				IsOvertakenByEdit(record, version, listings[:rule.GroupSize], entries, rule.Thresholds)
@@ -178,6 +174,7 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	}
 	if isMissed {
 		c.Missed = append(c.Missed, found)
+		c.NeedsVotes = c.NeedsVotes || found.Stable.Version == nil
 	}
 	switch {
 	case !isCurrent:
@@ -193,6 +190,27 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	case c.TargetState == wire.StateActive && targetState != wire.StateActive:
 		c.Decided = append(c.Decided, record)
 	}
+}
+
+// countSources counts the sources whose listings reach record, by whether target covers them.
+func countSources(record wire.RecordID, target *wire.ListEntry, listings []*wire.Reply, entries []*wire.ListEntry) (sources Tally) {
+	for member, listing := range listings {
+		if entry := entries[member]; entry != nil {
+			sources.Add(max(listing.State, entry.State), Covers(target, entry))
+		} else if listing != nil && GetListingEnd(listing).Compare(record) >= 0 {
+			sources.Add(listing.State, true)
+		}
+	}
+	return sources
+}
+
+func countListers(entries []*wire.ListEntry) (count int) {
+	for _, entry := range entries {
+		if entry != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // findUnconfirmedVersion returns the highest version of an incomplete target that at most b complete members hold.

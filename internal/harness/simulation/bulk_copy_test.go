@@ -1,0 +1,200 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/agent"
+)
+
+const bulkRecordCount = 600
+
+// bulkScript has a target without a disk, and two liars that a test controls by changing their correct replies.
+type bulkScript struct {
+	*script
+	target *server
+	// requestCounts and uploadCount cover the agent's requests.
+	requestCounts map[wire.Kind]int
+	uploadCount   int
+}
+
+func newBulkScript(t *testing.T) *bulkScript {
+	layout := topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 1}
+	s := &bulkScript{script: newScriptWithOptions(t, layout, Options{Ballots: BallotsFromStart}), requestCounts: map[wire.Kind]int{}}
+	s.liars, s.lagging, s.holders = s.servers[:2], s.servers[2:4], s.servers[4:10] // The copier prefers the first members.
+	s.target = s.holders[0]
+	s.segmentBytes = 1 << 20
+	s.applySettings()
+	s.network.hasFastLiars = true
+	return s
+}
+
+// alterReplies lets alter change each reply of a liar to a request of the given kind. If it returns false, the reply is lost.
+func (s *bulkScript) alterReplies(kind wire.Kind, alter func(*wire.Reply) bool) {
+	for _, liar := range s.liars {
+		liar.isByzantine = true
+	}
+	s.addRule(dropMessage, func(m message) bool {
+		return m.reply != nil && m.reply.Kind == kind && m.reply.Status == wire.StatusOK && m.server.isByzantine && !alter(m.reply)
+	})
+}
+
+// measureRefill wipes the target, and returns the time until it is active again.
+func (s *bulkScript) measureRefill() time.Duration {
+	s.t.Helper()
+	startedAt := s.now
+	wipeDisks(s.target)
+	h := s.startAgent(agent.Options{AntiEntropyInterval: time.Hour})
+	s.interceptMessage = func(m message) {
+		if m.host == h && m.reply == nil {
+			s.requestCounts[m.request.Kind]++
+			m.forEachUpload(func(*call) { s.uploadCount++ })
+		}
+	}
+	s.waitUntil("the target is active", s.areAllServersActive)
+	return s.now - startedAt
+}
+
+// editRecord gives the script's record a request table, and returns once every server has committed it.
+func (s *bulkScript) editRecord() {
+	s.writeToAll()
+	s.extendChain(1)
+	s.runFor(2 * maintenancePeriod)
+}
+
+func alterPayloads(alter func(*wire.Payload)) func(*wire.Reply) bool {
+	return func(reply *wire.Reply) bool {
+		for index := range reply.Batch.Payloads {
+			alter(&reply.Batch.Payloads[index])
+		}
+		return true
+	}
+}
+
+func alterEntries(alter func(*wire.ListEntry)) func(*wire.Reply) bool {
+	return func(reply *wire.Reply) bool {
+		for index := range reply.Control.Entries {
+			alter(&reply.Control.Entries[index])
+		}
+		return true
+	}
+}
+
+func TestLyingSourcesForceNoReadsInARefill(t *testing.T) {
+	attacks := map[string]struct {
+		kind  wire.Kind
+		alter func(*wire.Reply) bool
+	}{
+		"none":            {wire.KindFetchBatch, func(*wire.Reply) bool { return true }},
+		"forged values":   {wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Value = []byte("forged") })},
+		"dropped tables":  {wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Table = nil })},
+		"withheld values": {wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { *p = wire.Payload{} })},
+		"no reply":        {wire.KindFetchBatch, func(*wire.Reply) bool { return false }},
+		"reordered values": {wire.KindFetchBatch, func(reply *wire.Reply) bool {
+			slices.Reverse(reply.Batch.Payloads)
+			return true
+		}},
+		"short replies": {wire.KindFetchBatch, func(reply *wire.Reply) bool {
+			reply.Batch.Payloads = reply.Batch.Payloads[:1]
+			return true
+		}},
+		"forged listings": {wire.KindList, alterEntries(func(e *wire.ListEntry) { e.Committed.Counter++ })},
+		"empty listings": {wire.KindList, func(reply *wire.Reply) bool {
+			reply.Control.Entries, reply.Control.More = nil, false
+			return true
+		}},
+	}
+	for name, attack := range attacks {
+		t.Run(name, func(t *testing.T) {
+			s := newBulkScript(t)
+			s.editRecord()
+			initialCount := int(s.target.replica.Status().RecordCount)
+			s.installRecords(bulkRecordCount, s.servers[:10])
+			s.alterReplies(attack.kind, attack.alter)
+			duration := s.measureRefill()
+			expectedCount, count := initialCount+bulkRecordCount, int(s.target.replica.Status().RecordCount)
+			s.require(count == expectedCount, "the target has %d records, expected %d", count, expectedCount)
+			s.require(s.uploadCount == expectedCount, "the agent uploaded %d copies, expected %d", s.uploadCount, expectedCount)
+			s.require(s.requestCounts[wire.KindRead] == 0, "the agent sent %d Reads, expected none", s.requestCounts[wire.KindRead])
+			const maxDuration = 5 * time.Second // the wait of a catch-up, and one overdue request to each liar
+			s.require(duration < maxDuration, "the refill took %v, expected under %v", duration, maxDuration)
+			// Each liar may also fail once for each request that is in flight to another member.
+			downloadCount, batchCount := s.requestCounts[wire.KindFetchBatch], s.requestCounts[wire.KindInstallBatch]
+			s.require(downloadCount <= batchCount*3/2, "%d batches took %d downloads", batchCount, downloadCount)
+		})
+	}
+}
+
+func TestSourcesThatSupplyATableOfAnotherVersionAreSkipped(t *testing.T) {
+	s := newBulkScript(t)
+	s.editRecord()
+	s.alterReplies(wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Table = nil }))
+	s.measureRefill()
+	s.require(s.uploadCount == 1, "the agent uploaded %d copies, expected 1", s.uploadCount)
+}
+
+func TestRefillInstallsNoVersionThatOnlyLiarsList(t *testing.T) {
+	s := newBulkScript(t)
+	version := s.writeToAll()
+	forged := forgeWrite(s.record.id, version.Counter+1, nil)
+	forged.version.RecordBallot = version.RecordBallot
+	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { e.Committed = forged.version }))
+	s.alterReplies(wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Value = forged.value }))
+	s.measureRefill()
+	state, _ := s.target.readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed == version, "the target has committed %v, expected %v", state.committed, version)
+}
+
+// A writer in a higher ballot may exclude such a version, so an Install could make two competing writes succeed.
+func TestRefillInstallsNoPartialWriteThatLiarsListAsCommitted(t *testing.T) {
+	s := newBulkScript(t)
+	version := s.writeToAll()
+	partial := s.writePartially(s.liars[0], s.liars[1], s.lagging[0])
+	value, _ := s.record.findValue(partial)
+	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { *e = wire.ListEntry{Record: e.Record, Committed: partial} }))
+	s.alterReplies(wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Value = value }))
+	s.measureRefill()
+	state, _ := s.target.readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed.ETag() != partial.ETag() || s.requestCounts[wire.KindRead] > 0,
+		"the target has committed %v without a read, expected %v", partial, version)
+}
+
+func TestRefillKeepsAChosenVersionWhoseCommitWasLost(t *testing.T) {
+	s := newBulkScript(t)
+	s.writeToAll()
+	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	chosen := s.writeToExactQuorum()
+	s.runFor(time.Second)
+	s.removeAllRules()
+	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { e.Pending, e.Marked = nil, nil }))
+	s.measureRefill()
+	state, _ := s.target.readState(s.record.id, pki.RoleRepair)
+	s.require(!state.excludes(chosen), "the target is active with %v, and excludes %v", state.committed, chosen)
+}
+
+func TestRefillReadsARecordThatChangesAfterItsListing(t *testing.T) {
+	s := newBulkScript(t)
+	s.writeToAll()
+	downloads := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindFetchBatch}})
+	wipeDisks(s.target)
+	s.startDefaultAgent()
+	s.runFor(2500 * time.Millisecond)
+	s.require(len(downloads.held) > 0 && !s.isServing(s.target)(), "no download is pending")
+	version := s.write()
+	s.runFor(100 * time.Millisecond)
+	s.requireRecovery(version)
+	state, _ := s.target.readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed == version, "the target has committed %v, expected %v", state.committed, version)
+}
+
+func TestBatchesFitASlowLink(t *testing.T) {
+	const linkDuration = 15 * time.Second // for all values; one page of them would exceed a request's timeout
+	s := newBulkScript(t)
+	s.installRecords(250, s.servers[:10])
+	s.network.timePerByte = linkDuration / (250 * 8)
+	s.measureRefill()
+	s.require(s.uploadCount < 250*11/10, "the agent uploaded %d copies of 250 records", s.uploadCount)
+}
