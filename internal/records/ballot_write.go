@@ -60,7 +60,7 @@ func (w *write) newProposerRequest() proposer.Request {
 		request.Patch = encodePatch(w.writer, change.Text)
 		request.Batcher = w
 	default:
-		replacement, _ := w.getReplacement()
+		replacement := w.getReplacement()
 		request.IsUnconditional = true
 		request.StoredBytes = replacement.GetSealedBytes()
 		request.Batcher = w

@@ -71,18 +71,9 @@ func (w *write) runProtocol() (wire.Version, error) {
 	return w.writeInBallots()
 }
 
-// getReplacement returns what a Put or a Delete stores, without a provenance.
-func (w *write) getReplacement() (next envelope.Plaintext, isReplacement bool) {
-	next = envelope.Plaintext{Key: w.Key, Writer: w.writer}
-	switch change := w.Change.(type) {
-	case Put:
-		next.Value = change.Value
-	case Delete:
-		next.Deleted = true
-	default:
-		return next, false
-	}
-	return next, true
+func (w *write) getReplacement() envelope.Plaintext {
+	put, isPut := w.Change.(Put)
+	return envelope.Plaintext{Key: w.Key, Writer: w.writer, Value: put.Value, Deleted: !isPut}
 }
 
 // applyChange returns the plaintext that replaces current, for which the condition holds.
@@ -107,7 +98,7 @@ func (w *write) applyChange(current Record) (next envelope.Plaintext, refusal js
 		}
 		w.updated = next
 	default:
-		next, _ = w.getReplacement()
+		next = w.getReplacement()
 		next.Provenance = current.Provenance
 		if !w.Condition.IsValueKnown {
 			next.Provenance = eraseProvenance(current.Provenance)

@@ -67,7 +67,6 @@ func (f *fixture) countCookies(configPath string) (cookieCount int) {
 // The client cannot dial, so only the cookies of release 0.5.0 and the servers' keys for them let it read.
 // Those in the archive expire, so that release's own programs issue new ones.
 func TestReleasedCookiesNeedNoHandshake(t *testing.T) {
-	t.Parallel()
 	previousBinary := clustertest.BuildRelease(t, fifthReleaseCommit)
 	f, root := unpackRelease(t, fourthRelease)
 	configPath := filepath.Join(root, "bundles", "ward", "client.toml")

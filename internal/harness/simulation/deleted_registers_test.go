@@ -25,7 +25,7 @@ func TestSettleOfAForgedRegisterAfterTheDeletionWritesNothing(t *testing.T) {
 	s.deleteRegisters()
 	edit, id := s.runUpdate(), s.getRelatedID(3)
 	s.agents[0].stop()
-	s.forgeUndecidedIDs(1, wire.Ballot{}, id)
+	s.forgeUndecidedIDs(wire.Ballot{}, id)
 	s.requireSuccess(s.startSettle(chooseDeletion, id))
 	s.requireRecovery(edit)
 }
@@ -35,7 +35,7 @@ func TestSettleOfAnUndecidedFrozenRegisterKeepsTheValue(t *testing.T) {
 	s.activateBallots()
 	edit, id := s.runUpdate(), s.getRelatedID(3)
 	s.agents[0].stop()
-	s.forgeUndecidedIDs(1, wire.Ballot{}, id)
+	s.forgeUndecidedIDs(wire.Ballot{}, id)
 	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
 		s.require(dispute.KeepsValue && dispute.Current.ETag() == edit, "settle offers %+v, expected to keep %v", dispute, edit)
 		return chooseLowest(dispute)

@@ -20,13 +20,13 @@ func (s *script) getRelatedID(mask byte) wire.RecordID {
 
 // forgeUndecidedIDs has the liars hold a forgery under each of ids, and answer truthfully.
 // With three lost disks and a restart, that leaves ids undecided.
-func (s *script) forgeUndecidedIDs(counter uint64, ballot wire.Ballot, ids ...wire.RecordID) {
+func (s *script) forgeUndecidedIDs(ballot wire.Ballot, ids ...wire.RecordID) {
 	s.t.Helper()
 	s.runFor(2 * maintenancePeriod)
 	for _, liar := range s.liars {
 		liar.isByzantine = true
 		for _, id := range ids {
-			forged := forgeWrite(id, counter, nil)
+			forged := forgeWrite(id, 1, nil)
 			if ballot != (wire.Ballot{}) {
 				forged.version.Sequence, forged.version.Ballot = 1, ballot
 			}
@@ -74,7 +74,7 @@ func TestSettleOfAForgeryLeavesTheRecordAlone(t *testing.T) {
 			for _, mask := range c.masks {
 				ids = append(ids, s.getRelatedID(mask))
 			}
-			s.forgeUndecidedIDs(1, wire.Ballot{}, ids...)
+			s.forgeUndecidedIDs(wire.Ballot{}, ids...)
 			expected := s.record.floor
 			s.requireSuccess(s.startSettle(chooseDeletion, ids[0]))
 			s.require(s.counts[CountSettled]+s.counts[CountFences] == 0, "settle stored a version, expected none")
@@ -95,7 +95,7 @@ func TestSettleNeedsTheKeyUnlessEveryVersionIsForged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newDefaultSizeScript(t)
 			promise := s.getRelatedID(3)
-			s.forgeUndecidedIDs(1, c.ballot, promise)
+			s.forgeUndecidedIDs(c.ballot, promise)
 			s.addRule(
 				refuseMessage,
 				func(m message) bool { return slices.Contains(s.lagging[:c.silentCount], m.server) },

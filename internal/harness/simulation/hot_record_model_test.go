@@ -60,7 +60,7 @@ type hotRecordModel struct {
 }
 
 func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
-	m := &hotRecordModel{loadScript: newLoadScriptWithBallots(t, seed, groupTopology, 1, BallotsFromStart), workload: workload}
+	m := &hotRecordModel{loadScript: newLoadScript(t, seed, groupTopology, 1), workload: workload}
 	m.network.meanJitter = 100 * time.Microsecond
 	m.startServerMaintenance()
 	m.startAgent(agent.Options{})

@@ -35,12 +35,8 @@ type loadScript struct {
 // traffic is what a workstation did, per minute.
 type traffic struct{ packetCount, dialCount, failureCount float64 }
 
-func newLoadScript(t *testing.T, seed uint64, layout topology, recordCount int) *loadScript {
-	return newLoadScriptWithBallots(t, seed, layout, recordCount, BallotsFromStart)
-}
-
-func newLoadScriptWithBallots(t testing.TB, seed uint64, layout topology, recordCount int, ballots Ballots) *loadScript {
-	s := &loadScript{simulation: newSimulation(seed, Options{ChecksOnlyResults: true, Ballots: ballots}), t: t}
+func newLoadScript(t testing.TB, seed uint64, layout topology, recordCount int) *loadScript {
+	s := &loadScript{simulation: newSimulation(seed, Options{ChecksOnlyResults: true, Ballots: BallotsFromStart}), t: t}
 	if *printsTrace {
 		s.trace = t.Output()
 	}

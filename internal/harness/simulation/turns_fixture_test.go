@@ -1,11 +1,7 @@
 package simulation
 
 import (
-	"encoding/binary"
-	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -64,17 +60,4 @@ func (s *loadScript) addSlowWorkstation() *workstation {
 	s.replaceWorkstation().loadCookies(time.Hour)
 	s.limitLink(2, 16_000)
 	return s.workstation
-}
-
-// startUnrepeatablePatch starts a patch that applies to every state but its own result, as the removal of a member does.
-func (w *workstation) startUnrepeatablePatch(r *record, onDone func(error)) {
-	call := w.newPatchCall(r)
-	var repeatedState uint64
-	call.isRefused = func(state uint64) bool {
-		isRepeated := state == repeatedState
-		repeatedState = xxh3.HashSeed(binary.BigEndian.AppendUint32(nil, uint32(slices.Index(r.patches, call))), state)
-		return isRepeated
-	}
-	call.progress.onDone = func() { onDone(call.progress.err) }
-	call.start(operationTimeout)
 }

@@ -20,7 +20,7 @@ func newTurnScript(t *testing.T) *script {
 
 // newWideAreaScript has round trips of 2 to 30 ms, the production transport and an edited record.
 func newWideAreaScript(t *testing.T, seed uint64, layout topology) *loadScript {
-	s := newLoadScriptWithBallots(t, seed, layout, 1, BallotsFromStart)
+	s := newLoadScript(t, seed, layout, 1)
 	s.replaceWorkstation().loadCookies(1000 * time.Hour)
 	s.measureSeconds(s.workstation.newWrite(s.records[0], 0))
 	s.measureCalls(s.workstation.newQueuedUpdate(s.records[0]).start(0).progress)
@@ -232,7 +232,7 @@ func TestLargeValuesOnSlowLinksGetTheirTurns(t *testing.T) {
 }
 
 func TestSteadyPlainWritesStarveNoOtherWrite(t *testing.T) {
-	s := newLoadScriptWithBallots(t, 0, groupTopology, 1, BallotsFromStart)
+	s := newLoadScript(t, 0, groupTopology, 1)
 	s.replaceWorkstation().loadCookies(1000 * time.Hour)
 	r := s.records[0]
 	for index := range 200 {

@@ -78,9 +78,9 @@ func newBallot(round, nonce uint64) wire.RecordBallot {
 	return wire.RecordBallot{Term: testTerm, Round: round, Nonce: nonce}
 }
 
-// newBallotWrite is newWrite in the shared ballot of testTerm.
-func newBallotWrite(recordNumber int, counter uint64) write {
-	w := newWrite(recordNumber, counter)
+// newBallotWrite returns a version of testRecord in the shared ballot of testTerm.
+func newBallotWrite(counter uint64) write {
+	w := newWrite(0, counter)
 	w.version.RecordBallot = newBallot(0, 0)
 	return w
 }

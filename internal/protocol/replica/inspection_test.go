@@ -11,7 +11,7 @@ func TestRepliesNameTheInspectionThatMissedAVersion(t *testing.T) {
 	for _, kind := range []wire.Kind{wire.KindSummarize, wire.KindList, wire.KindRead} {
 		t.Run(kind.String(), func(t *testing.T) {
 			f := startBallotFixture(t)
-			seen, missed := newBallotWrite(0, 1), newBallotWrite(0, 2)
+			seen, missed := newBallotWrite(1), newBallotWrite(2)
 			fetch := func(w write) *wire.Reply {
 				return f.call(wire.Request{Kind: wire.KindFetch, Record: w.record, Versions: []wire.Version{w.version}, AsksInspections: true})
 			}

@@ -16,7 +16,7 @@ func (f *fixture) fetch(writes ...write) *wire.Reply {
 }
 
 func TestNothingIsShownOrAcknowledgedBeforeSync(t *testing.T) {
-	f, w := startBallotFixture(t), newBallotWrite(0, 1)
+	f, w := startBallotFixture(t), newBallotWrite(1)
 	emptySummaries := f.getSummaries()
 	first, duplicate := f.sendStore(pki.RoleClient, w), f.sendStore(pki.RoleClient, w)
 	f.commit(w)
@@ -65,7 +65,7 @@ func TestReadDoesNotAllocate(t *testing.T) {
 
 func TestCommitSupersedesLowerVersions(t *testing.T) {
 	f := startBallotFixture(t)
-	v1, v2, v3, v4, v5 := newBallotWrite(0, 1), newBallotWrite(0, 2), newBallotWrite(0, 3), newBallotWrite(0, 4), newBallotWrite(0, 5)
+	v1, v2, v3, v4, v5 := newBallotWrite(1), newBallotWrite(2), newBallotWrite(3), newBallotWrite(4), newBallotWrite(5)
 	requireEqual(t, "Superseded", f.store(v4).Superseded, false)
 	requireEqual(t, "Superseded", f.store(v2).Superseded, true)
 	f.store(v5)
@@ -82,7 +82,7 @@ func TestCommitSupersedesLowerVersions(t *testing.T) {
 	for _, w := range []write{v1, v2, v3, v4, v5} {
 		requireEqual(t, "fetched value", string(f.fetch(w).Value), string(w.value))
 	}
-	reply := f.fetch(newBallotWrite(0, 6), v3, v5, v1, v3)
+	reply := f.fetch(newBallotWrite(6), v3, v5, v1, v3)
 	requireEqual(t, "fetched versions", reply.Versions, getVersions([]write{v1, v3, v5}))
 	requireEqual(t, "value version", reply.ValueVersion, v3.version)
 
