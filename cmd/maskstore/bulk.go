@@ -1,8 +1,8 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,14 +15,8 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport"
 	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
-)
-
-// A bulk command allocates each value several times and retains little, so by default it
-// would collect garbage hundreds of times a second. The limit keeps the process under 512 MiB.
-const (
-	bulkGCPercent   = 800
-	bulkMemoryLimit = 400 << 20
 )
 
 // bulkFlags are the flags that import, export and restore share.
@@ -46,8 +40,8 @@ func (f *bulkFlags) addCommonFlags(command *cobra.Command, configName string) {
 			return newUsageError("--concurrency is %d, expected 1 to %d", f.options.Concurrency, bulk.DefaultConcurrency)
 		}
 		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetGCPercent(bulkGCPercent)
-			debug.SetMemoryLimit(bulkMemoryLimit)
+			debug.SetGCPercent(bulk.GCPercent)
+			debug.SetMemoryLimit(bulk.MemoryLimit)
 		}
 		f.options.Timeout, f.options.Progress = getTimeout(command), command.ErrOrStderr()
 		return nil
@@ -68,11 +62,11 @@ func (f *bulkFlags) runWithConflictsFile(run func(addLine func(any) error) error
 }
 
 func connectBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Cluster, error) {
-	s, err := openSession(command)
+	configuration, err := loadConfig(command, config.LoadClient)
 	if err != nil {
 		return nil, err
 	}
-	return s.openBulkCluster(command, options)
+	return openBulkCluster(command.Context(), command, configuration, options)
 }
 
 func connectImportCluster(command *cobra.Command, options bulk.Options) (*fhirimport.Cluster, error) {
@@ -84,24 +78,10 @@ func newBackupCluster(connection *bulk.Cluster) *backup.Cluster {
 	return &backup.Cluster{Cluster: connection, Ledgers: &fhirimport.Cluster{Cluster: connection}}
 }
 
-// openBulkCluster passes the session's coordinator to the result, or closes it after an error.
-func (s *session) openBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Cluster, error) {
-	keyring, err := s.config.LoadKeyring(s.store.Map())
-	if err != nil {
-		return nil, errors.Join(err, s.coordinator.Close())
-	}
-	coordinators := []*coordinator.Coordinator{s.coordinator}
-	for err == nil && len(coordinators)*bulk.ConcurrencyPerCoordinator < options.Concurrency {
-		var next *coordinator.Coordinator
-		if next, err = coordinator.Open(command.Context(), coordinator.Options{Credentials: s.credentials, Store: s.store, RepairAgents: s.config.RepairAgents}); err == nil {
-			coordinators = append(coordinators, next)
-		}
-	}
-	cluster := bulk.NewCluster(s.store, keyring, s.credentials.Identity(), coordinators...)
-	if err != nil {
-		return nil, errors.Join(err, cluster.Close())
-	}
-	return cluster, nil
+func openBulkCluster(
+	ctx context.Context, command *cobra.Command, configuration config.Client, options bulk.Options,
+) (*bulk.Cluster, error) {
+	return bulk.Open(ctx, configuration, options, coordinator.Options{Logger: newWarningLogger(command)})
 }
 
 func printCounts(output io.Writer, counts bulk.Counts) {

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/config"
 )
 
 func newExportCommand() *cobra.Command {
@@ -47,11 +48,11 @@ func newFileExistsError(path string) error {
 }
 
 func runExport(command *cobra.Command, destination atomicfile.Destination, options bulk.Options, omitUndecryptable bool) error {
-	s, err := openSession(command)
+	configuration, err := loadConfig(command, config.LoadClient)
 	if err != nil {
 		return err
 	}
-	cluster, err := s.openBulkCluster(command, options)
+	cluster, err := openBulkCluster(command.Context(), command, configuration, options)
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 		defer stop()
 	}
 	result, err := newBackupCluster(cluster).ExportFile(ctx, backup.FileOptions{
-		Options: options, Destination: destination, StateDirectory: s.config.StateDirectory, OmitsUndecryptable: omitUndecryptable,
+		Options: options, Destination: destination, StateDirectory: configuration.StateDirectory, OmitsUndecryptable: omitUndecryptable,
 	})
 	if errors.Is(err, fs.ErrExist) {
 		return errors.Join(newFileExistsError(result.Path), result.IncompleteErr)

@@ -26,9 +26,24 @@ type restoreReport struct {
 	IsDryRun bool `json:"dryRun"`
 
 	differences *spill.Sorter // by key; each value is the JSON of a backup.Difference without its key
+	listsAbsent bool
 }
 
+// newRestoreReport returns a report whose differences the caller must close.
+func newRestoreReport(options backup.RestoreOptions) *restoreReport {
+	return &restoreReport{
+		IsDryRun:    options.IsDryRun,
+		differences: spill.NewSorter("", maxDifferenceBytes),
+		// Without a selection, absent records are only counted: in a new cluster that is all of them.
+		listsAbsent: len(options.Keys)+len(options.Prefixes) > 0,
+	}
+}
+
+// addDifference does nothing unless the report lists difference.
 func (r *restoreReport) addDifference(difference backup.Difference) error {
+	if !r.IsDryRun || (difference.Reason == backup.ReasonAbsent && !r.listsAbsent) {
+		return nil
+	}
 	key := difference.Key
 	difference.Key = ""
 	encoded, err := json.Marshal(difference)

@@ -27,12 +27,14 @@ type RestoredValue struct {
 	envelope.Plaintext
 	Requests          []requesttable.Request
 	FollowsLostWrites bool
+	Guard             func() error
 }
 
 // RestoreValue is Replace for a value that may contain the effects of requests which callers still repeat.
 func (s *Store) RestoreValue(ctx context.Context, base wire.Version, restored RestoredValue) (wire.Version, error) {
 	request := newReplacement(base, restored.Plaintext)
 	request.FollowsLostWrites = restored.FollowsLostWrites
+	request.Guard = restored.Guard
 	request.RestoredRequests = restored.Requests
 	return s.replaceVersion(ctx, request)
 }

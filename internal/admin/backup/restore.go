@@ -20,6 +20,8 @@ type RestoreOptions struct {
 	IsDryRun  bool // only read the cluster
 	// Keys and Prefixes select the records that match any of them. If both are empty, every record is selected.
 	Keys, Prefixes []string
+	// Part, unless zero, requires a suspended cluster, and excludes IsDryRun, Keys and Prefixes.
+	Part Part
 	// OnDifference, if not nil, is called for each selected record that is not identical, one call at a time.
 	OnDifference func(Difference) error
 }
@@ -92,73 +94,96 @@ func (c *Cluster) checkSelection(ctx context.Context, source *Backup, options Re
 }
 
 // Restore writes the values and tombstones of source under this cluster's secrets.
-// After an error the Counts cover the records that finished.
+// After an error the Counts cover the records that finished. Those of a successful part 1 cover all parts.
 func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOptions) (bulk.Counts, error) {
 	ctx = records.WithSuspendedPartitions(ctx)
-	isSelected, recordCount := options.getSelector(), source.Summary.RecordCount
+	recordCount := source.Summary.RecordCount / int64(max(options.Part.Count, 1))
 	if options.hasSelection() {
 		if err := c.checkSelection(ctx, source, options); err != nil {
 			return bulk.Counts{}, err
 		}
 		recordCount = -1
 	}
-	bar := progress.NewBar(options.Progress, "restoring", recordCount, "records")
-	defer bar.Exit()     //nolint:errcheck // a progress bar's output is optional
-	var mutex sync.Mutex // guards the counts and the calls of options.OnDifference
-	var counts bulk.Counts
-	unknownCount := 0
-	reassignedCount := 0
 	restorer := newStateRestorer(c, source, options)
-	newTask := func(record bulk.Record) bulk.Task {
-		return bulk.Task{ValueBytes: len(record.Value), Run: func(ctx context.Context) error {
-			difference, err := restorer.restoreRecord(ctx, record)
-			if err != nil || bulk.IsStateKey(record.Key) && !options.hasSelection() {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			counts.AddOutcome(difference.getOutcome())
-			if difference.Reason == ReasonUnknownHistory && !difference.IsReplaced {
-				unknownCount++
-			}
-			if difference.Reason == ReasonOtherPerson {
-				reassignedCount++
-			}
-			_ = bar.Add(1)
-			if options.OnDifference == nil || difference.getOutcome() == bulk.OutcomeIdentical {
-				return nil
-			}
-			return options.OnDifference(difference)
-		}}
+	hasReceipt, err := restorer.beginPart(ctx)
+	if err == nil {
+		err = restorer.beginRestore(ctx)
 	}
-	err := restorer.beginRestore(ctx)
 	if err != nil {
-		return counts, err
+		return bulk.Counts{}, err
 	}
+	t := &tally{options: options, bar: progress.NewBar(options.Progress, "restoring", recordCount, "records")}
 	// The sources' states come first, because they hold the conflicts that the other writes cause.
-	err = bulk.RunTasks(ctx, options.Options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
-		for _, record := range source.sourceStates {
-			if err == nil && isSelected(record.Key) {
-				err = submit(newTask(record))
-			}
-		}
-		return err
-	})
-	for phase := restorePhase(0); err == nil && phase < phaseCount; phase++ {
-		err = bulk.RunTasks(ctx, options.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
-			return restorer.visitPhase(ctx, phase, func(record bulk.Record) error { return submit(newTask(record)) })
+	err = restorer.restoreRecords(ctx, t, restorer.visitSourceStates)
+	for phase := restorePhase(0); err == nil && !hasReceipt && phase < phaseCount; phase++ {
+		err = restorer.restoreRecords(ctx, t, func(ctx context.Context, visit func(bulk.Record) error) error {
+			return restorer.visitPhase(ctx, phase, visit)
 		})
 	}
+	_ = t.bar.Exit() // a progress bar's output is optional
 	if err == nil {
-		err = restorer.finishRestore(ctx)
+		err = restorer.finishRestore(ctx, t)
 	}
-	if err == nil && reassignedCount > 0 && unknownCount == 0 {
-		return counts, fmt.Errorf("%d records keep their values: %w", reassignedCount, ErrOtherPerson)
+	if err != nil {
+		return t.counts, t.counts.DescribeInterruption(err)
 	}
-	if err == nil && unknownCount > 0 {
-		return counts, fmt.Errorf("%d records keep their values: %w", unknownCount, ErrUnknownHistory)
+	return t.counts, t.checkKeptValues()
+}
+
+// restoreRecords restores the records of visitRecords concurrently, and adds them to t.
+func (s *stateRestorer) restoreRecords(
+	ctx context.Context, t *tally, visitRecords func(context.Context, func(bulk.Record) error) error,
+) error {
+	return bulk.RunTasks(ctx, s.options.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+		return visitRecords(ctx, func(record bulk.Record) error {
+			return submit(bulk.Task{ValueBytes: len(record.Value), Run: func(ctx context.Context) error {
+				difference, err := s.restoreRecord(ctx, record)
+				if err != nil || (bulk.IsStateKey(record.Key) && !s.options.hasSelection()) {
+					return err
+				}
+				return t.addDifference(difference)
+			}})
+		})
+	})
+}
+
+// tally counts the records of one restore.
+type tally struct {
+	options RestoreOptions
+	bar     *progress.Bar
+
+	mutex           sync.Mutex // guards the following, and the calls of options.OnDifference
+	counts          bulk.Counts
+	unknownCount    int
+	reassignedCount int
+}
+
+func (t *tally) addDifference(difference Difference) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.counts.AddOutcome(difference.getOutcome())
+	if difference.Reason == ReasonUnknownHistory && !difference.IsReplaced {
+		t.unknownCount++
 	}
-	return counts, counts.DescribeInterruption(err)
+	if difference.Reason == ReasonOtherPerson {
+		t.reassignedCount++
+	}
+	_ = t.bar.Add(1)
+	if t.options.OnDifference == nil || difference.getOutcome() == bulk.OutcomeIdentical {
+		return nil
+	}
+	return t.options.OnDifference(difference)
+}
+
+// checkKeptValues returns an error if a record keeps a value that may be wrong.
+func (t *tally) checkKeptValues() error {
+	switch {
+	case t.unknownCount > 0:
+		return fmt.Errorf("%d records keep their values: %w", t.unknownCount, ErrUnknownHistory)
+	case t.reassignedCount > 0:
+		return fmt.Errorf("%d records keep their values: %w", t.reassignedCount, ErrOtherPerson)
+	}
+	return nil
 }
 
 func (d Difference) getOutcome() bulk.Outcome {

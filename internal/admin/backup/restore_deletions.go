@@ -85,7 +85,7 @@ func (s *stateRestorer) readKeylessDeletions(ctx context.Context) (keylessDeleti
 		ctx, cancel := context.WithTimeout(ctx, s.options.GetTimeout())
 		defer cancel()
 		tombstone := envelope.Plaintext{Key: keylessDeletionsKey, Writer: s.store.Identity.ID, Deleted: true}
-		if err := s.restorer.replaceVersion(ctx, current.Version, tombstone); err != nil {
+		if err := s.restorer.replaceVersion(ctx, current.Version, records.RestoredValue{Plaintext: tombstone}); err != nil {
 			return nil, bulk.DescribeRecordError(keylessDeletionsKey, err)
 		}
 		current.Plaintext = tombstone
@@ -145,7 +145,7 @@ func (s *stateRestorer) restoreUnlessDeleted(ctx context.Context, record bulk.Re
 			}
 		}
 	}
-	return s.restorer.restoreRecord(ctx, record, overwrite)
+	return s.restoreValue(ctx, record, overwrite)
 }
 
 // restoreTombstone restores a deletion of key as a record of the backup that order describes.

@@ -35,11 +35,22 @@ func getRestorePhase(record bulk.Record) restorePhase {
 	return phaseRemovedPatients
 }
 
+// visitSourceStates ignores the part, because every part's guard must know which sources the backup has replaced.
+func (s *stateRestorer) visitSourceStates(_ context.Context, visit func(bulk.Record) error) (err error) {
+	isSelected := s.options.getSelector()
+	for _, record := range s.source.sourceStates {
+		if err == nil && isSelected(record.Key) {
+			err = visit(record)
+		}
+	}
+	return err
+}
+
 // visitPhase calls visit for each selected record of phase, apart from the sources' states.
 func (s *stateRestorer) visitPhase(ctx context.Context, phase restorePhase, visit func(bulk.Record) error) error {
 	for key := range s.scan.orders {
 		tombstone := bulk.Record{Plaintext: envelope.Plaintext{Key: key, Deleted: true}}
-		if getRestorePhase(tombstone) != phase {
+		if getRestorePhase(tombstone) != phase || !s.options.Part.hasKey(key) {
 			continue
 		}
 		if err := visit(tombstone); err != nil {
@@ -52,7 +63,8 @@ func (s *stateRestorer) visitPhase(ctx context.Context, phase restorePhase, visi
 	isSelected := s.options.getSelector()
 	_, err := s.source.VisitRecords(func(record bulk.Record) error {
 		_, path := bulk.ParseStateKey(record.Key)
-		if record.IsOmitted || path == bulk.SourceStatePath || !isSelected(record.Key) || getRestorePhase(record) != phase {
+		isExcluded := record.IsOmitted || path == bulk.SourceStatePath || record.Key == receiptsKey
+		if isExcluded || !isSelected(record.Key) || !s.options.Part.hasKey(record.Key) || getRestorePhase(record) != phase {
 			return ctx.Err()
 		}
 		return visit(record)

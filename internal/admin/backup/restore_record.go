@@ -13,7 +13,6 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -69,13 +68,11 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 	switch {
 	case err != nil:
 	case result.needsWrite && !r.isDryRun:
-		if overwrite && r.isOwnBackup() {
-			// The operator's choice is newer than every backup that exists.
-			restored.BackupTime, restored.BackupPosition = time.Now().UnixMicro(), provenance.BackupPosition{}
-		}
+		r.applyOverwrite(&restored, overwrite)
 		write := bulk.RestoredWrite{Record: record.Plaintext, IsReplaced: result.IsReplaced, IsOutdated: result.isOutdated}
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
-			err = r.replaceVersion(ctx, current.Version, restored.AttachToSuccessor(record.Plaintext, current.Version), record.Requests...)
+			next := restored.AttachToSuccessor(record.Plaintext, current.Version)
+			err = r.replaceVersion(ctx, current.Version, records.RestoredValue{Plaintext: next, Requests: record.Requests})
 		}
 	case !mayBePending || result.IsReplaced:
 	case !r.isDryRun:
@@ -92,6 +89,14 @@ func (r *recordRestorer) fenceVersion(ctx context.Context, key string, compared 
 		return records.ErrConflict
 	}
 	return err
+}
+
+// applyOverwrite makes the operator's choice of a value of this cluster newer than every backup that exists.
+func (r *recordRestorer) applyOverwrite(restored *provenance.Provenance, overwrite bool) {
+	if overwrite && r.isOwnBackup() {
+		restored.BackupTime = time.Now().UnixMicro()
+		restored.BackupPosition = provenance.BackupPosition{}
+	}
 }
 
 func (r *recordRestorer) newProvenance(record bulk.Record) provenance.Provenance {
@@ -113,9 +118,7 @@ func (r *recordRestorer) newCopy(current records.Record, value []byte) envelope.
 }
 
 // replaceVersion continues a write until the deadline of ctx even if ctx is canceled, so that a signal leaves no proposal.
-func (r *recordRestorer) replaceVersion(
-	ctx context.Context, base wire.Version, next envelope.Plaintext, requests ...requesttable.Request,
-) error {
+func (r *recordRestorer) replaceVersion(ctx context.Context, base wire.Version, restored records.RestoredValue) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -124,7 +127,7 @@ func (r *recordRestorer) replaceVersion(
 		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), deadline)
 		defer cancel()
 	}
-	restored := records.RestoredValue{Plaintext: next, Requests: requests, FollowsLostWrites: r.followsRecovery()}
+	restored.FollowsLostWrites = r.followsRecovery()
 	_, err := r.Records.RestoreValue(ctx, base, restored)
 	return err
 }

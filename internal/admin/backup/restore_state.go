@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
@@ -21,6 +22,8 @@ type stateRestorer struct {
 	scan      deletionScan
 	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
 	deletionsErr error
+	restoreID    restoreID   // zero without a part
+	wasAbsent    atomic.Bool // the cluster lacked the record that was last compared
 }
 
 func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
@@ -48,7 +51,12 @@ func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
 		MayHaveDiverged:  s.restorer.mayHaveDiverged,
 		NewCopy:          s.restorer.newCopy,
 		VisitRecords: func(visit func(bulk.Record) error) error {
-			_, err := s.source.VisitRecords(visit)
+			_, err := s.source.VisitRecords(func(record bulk.Record) error {
+				if !bulk.IsStateKey(record.Key) && !s.options.Part.hasKey(record.Key) {
+					return ctx.Err()
+				}
+				return visit(record)
+			})
 			return err
 		},
 		IsRestoredFromSameCluster: func(current records.Record) bool {
@@ -89,10 +97,30 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record bulk.Record) (
 	return difference, s.restorer.guard.FinishRecord(ctx, record.Key, difference.getOutcome())
 }
 
-// finishRestore follows the last record.
-func (s *stateRestorer) finishRestore(ctx context.Context) error {
-	if err := s.restorer.guard.FinishRestore(ctx); err != nil {
+// finishRestore follows the last record. A part gets a receipt only if nothing keeps the partitions suspended.
+func (s *stateRestorer) finishRestore(ctx context.Context, t *tally) error {
+	hasSkippedList, err := s.restorer.guard.FinishPart(ctx)
+	if err == nil && s.options.Part.Count > 0 {
+		err = cmp.Or(s.checkDeletions(ctx), t.checkKeptValues())
+	}
+	if err != nil {
 		return err
 	}
+	sum, err := s.finishPart(ctx, receipt{Counts: t.counts, HasSkippedList: hasSkippedList})
+	if err != nil {
+		return err
+	}
+	t.counts = sum.Counts
+	if !s.options.Part.finishesRestore() {
+		return nil
+	}
+	if err := s.restorer.guard.FinishRestore(ctx, sum.HasSkippedList); err != nil {
+		return err
+	}
+	return s.checkDeletions(ctx)
+}
+
+// checkDeletions returns an error if a value that a deletion without a key has removed may remain.
+func (s *stateRestorer) checkDeletions(ctx context.Context) error {
 	return cmp.Or(s.checkKeylessDeletions(ctx), s.checkUndecryptableRecords(ctx), s.deletionsErr)
 }

@@ -38,6 +38,15 @@ func (c *Counts) AddOutcome(outcome Outcome) {
 	c.Skipped++
 }
 
+// AddCounts adds other to c.
+func (c *Counts) AddCounts(other Counts) {
+	c.Stored += other.Stored
+	c.Skipped += other.Skipped
+	c.SkippedIdentical += other.SkippedIdentical
+	c.SkippedEdited += other.SkippedEdited
+	c.SkippedImported += other.SkippedImported
+}
+
 // DescribeInterruption adds the counts to err, unless that is nil.
 func (c *Counts) DescribeInterruption(err error) error {
 	if err == nil {

@@ -31,7 +31,7 @@ type Restore struct {
 	ConsistentSources []string
 	HasLegacyHistory  bool // ShowsLegacyHistory is true for a record of the backup
 
-	// VisitRecords calls visit for each record of the backup.
+	// VisitRecords calls visit for each record that the process restores, and for all of import's own.
 	VisitRecords func(visit func(Record) error) error
 	// IsRestoredFromSameCluster reports whether current is unchanged since the restore of a backup of this backup's cluster.
 	IsRestoredFromSameCluster func(current records.Record) bool
@@ -42,7 +42,7 @@ type Restore struct {
 }
 
 // LedgerGuard opens a conflict of each source whose ledger a restore may make disagree with the lists.
-// All methods but FinishRestore are called concurrently.
+// All methods but FinishPart and FinishRestore are called concurrently.
 type LedgerGuard interface {
 	// IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
 	IsReassigned(ctx context.Context, key string) (bool, error)
@@ -50,8 +50,10 @@ type LedgerGuard interface {
 	PrepareWrite(ctx context.Context, write RestoredWrite) ([]byte, error)
 	// FinishRecord follows the restore of the record with key.
 	FinishRecord(ctx context.Context, key string, outcome Outcome) error
-	// FinishRestore follows the last record.
-	FinishRestore(ctx context.Context) error
+	// FinishPart follows the last record of this process. It reports whether a list keeps another value than the backup's.
+	FinishPart(ctx context.Context) (hasSkippedList bool, err error)
+	// FinishRestore follows FinishPart of every process of the restore. hasSkippedList is true if it was for one of them.
+	FinishRestore(ctx context.Context, hasSkippedList bool) error
 }
 
 // RestoredWrite is the write of one record of a backup.

@@ -24,6 +24,13 @@ const (
 	DefaultTimeout     = time.Minute
 )
 
+// A bulk command allocates each value several times and retains little, so by default it
+// would collect garbage hundreds of times a second. The limit keeps the process under 512 MiB.
+const (
+	GCPercent   = 800
+	MemoryLimit = 400 << 20
+)
+
 // maxInFlightBytes keeps large values within the connections' send queues.
 const maxInFlightBytes = 8 << 20
 

@@ -254,13 +254,18 @@ func (s *ledgerGuard) listSources(ctx context.Context) ([]string, error) {
 	return slices.Compact(sources), err
 }
 
-// FinishRestore opens the conflicts again that an import has closed meanwhile, and closes those of the copied sources.
-func (s *ledgerGuard) FinishRestore(ctx context.Context) error {
+// FinishPart opens the conflicts again that an import has closed meanwhile.
+func (s *ledgerGuard) FinishPart(ctx context.Context) (hasSkippedList bool, err error) {
 	for part := range s.isFlagged {
 		if err := s.flagPart(ctx, part); err != nil {
-			return err
+			return false, err
 		}
 	}
+	return s.hasSkippedList.Load(), nil
+}
+
+// FinishRestore closes the conflicts of the copied sources.
+func (s *ledgerGuard) FinishRestore(ctx context.Context, hasSkippedList bool) error {
 	for source := range s.isCopied {
 		err := s.updateSource(ctx, source, func(current records.Record, state *sourceState, saved sourceState) error {
 			switch {
@@ -268,7 +273,7 @@ func (s *ledgerGuard) FinishRestore(ctx context.Context) error {
 				state.addRestoreProblem(problemRestoredLedger)
 			case state.RunID == saved.RunID && len(state.Problems) > len(saved.Problems):
 				state.Problems = saved.Problems // addRestoreProblem has not run
-				if s.hasSkippedList.Load() {
+				if hasSkippedList {
 					state.addProblem(sourceProblem{Kind: problemRestoredLists})
 				}
 			default:

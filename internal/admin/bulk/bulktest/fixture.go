@@ -67,7 +67,7 @@ func NewNamedCluster(t *testing.T, clusterID string) *Fixture {
 }
 
 // RequireNoError ends the test unless err is nil.
-func RequireNoError(t *testing.T, err error) {
+func RequireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -107,7 +107,15 @@ func (s *MemoryStore) FenceRecord(ctx context.Context, key string) (wire.Version
 	return record.Version, err
 }
 
-// RestoreValue equals Replace, because a MemoryStore has no request IDs.
+// RestoreValue is Replace with a guard. A MemoryStore has no request IDs.
 func (s *MemoryStore) RestoreValue(ctx context.Context, base wire.Version, restored records.RestoredValue) (wire.Version, error) {
+	if current, _ := s.Read(ctx, restored.Key); restored.Guard != nil {
+		if current.Version != base {
+			return wire.Version{}, records.ErrConflict
+		}
+		if err := restored.Guard(); err != nil {
+			return wire.Version{}, err
+		}
+	}
 	return s.Replace(ctx, base, restored.Plaintext)
 }

@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"context"
+	"errors"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// restoreValue is recordRestorer.restoreRecord. While the cluster's records turn out to be absent, it skips their
+// reads: the write's own Prepare shows whether a record has a version. See journal/restore-speed.md.
+func (s *stateRestorer) restoreValue(ctx context.Context, record bulk.Record, overwrite bool) (Difference, error) {
+	if bulk.IsStateKey(record.Key) { // the guard may change its value
+		return s.restorer.restoreRecord(ctx, record, overwrite)
+	}
+	if s.wasAbsent.Load() && !s.options.IsDryRun {
+		isCreated, err := s.restorer.createRecord(ctx, record, overwrite)
+		if isCreated || err != nil {
+			difference := Difference{Key: record.Key, Reason: ReasonAbsent, IsReplaced: true}
+			return difference, bulk.DescribeRecordError(record.Key, err)
+		}
+	}
+	difference, err := s.restorer.restoreRecord(ctx, record, overwrite)
+	s.wasAbsent.Store(difference.Reason == ReasonAbsent)
+	return difference, err
+}
+
+// createRecord writes record if the cluster has no version of it. If it returns neither
+// true nor an error, the caller must compare the records, and the write may still take effect.
+func (r *recordRestorer) createRecord(ctx context.Context, record bulk.Record, overwrite bool) (isCreated bool, err error) {
+	if isReassigned, err := r.guard.IsReassigned(ctx, record.Key); isReassigned || err != nil {
+		return false, err
+	}
+	restored := r.newProvenance(record)
+	r.applyOverwrite(&restored, overwrite)
+	prepareWrite := func() error {
+		_, err := r.guard.PrepareWrite(ctx, bulk.RestoredWrite{Record: record.Plaintext, IsReplaced: true, IsOutdated: true})
+		return err
+	}
+	err = r.replaceVersion(ctx, wire.Version{}, records.RestoredValue{
+		Plaintext: restored.AttachToSuccessor(record.Plaintext, wire.Version{}), Requests: record.Requests, Guard: prepareWrite,
+	})
+	isTemporary := errors.Is(err, register.ErrOutcomeUnknown) || errors.Is(err, register.ErrUnavailable)
+	if isTemporary || errors.Is(err, records.ErrConflict) {
+		return false, nil
+	}
+	return err == nil, err
+}

@@ -1,0 +1,235 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file divides one restore among several hosts. Each writes the records of its part, and then a receipt.
+// Only part 1 signs maps. It begins the suspension, and ends it once every part has a receipt.
+
+const (
+	// MaxPartCount is the highest Part.Count.
+	MaxPartCount = 256
+	// receiptsKey is that of the record with the receipts. No restore copies it.
+	receiptsKey    = bulk.StatePrefix + "restore-receipts"
+	receiptsFormat = 1
+	pollInterval   = 250 * time.Millisecond
+)
+
+var errOtherRestore = errors.New("another restore or a recovery has begun meanwhile; " +
+	"run all parts again, with the same backup, number of parts and --overwrite")
+
+// Part selects one of Count disjoint sets of a backup's records. Number starts at 1. The zero Part has all records.
+type Part struct{ Number, Count int }
+
+// UnmarshalText parses the form NUMBER/COUNT.
+func (p *Part) UnmarshalText(text []byte) error {
+	numberText, countText, _ := strings.Cut(string(text), "/")
+	number, numberErr := strconv.Atoi(numberText)
+	count, countErr := strconv.Atoi(countText)
+	if cmp.Or(numberErr, countErr) != nil || number < 1 || number > count || count > MaxPartCount {
+		return fmt.Errorf("expected NUMBER/COUNT, such as 2/4, with 1 <= NUMBER <= COUNT <= %d", MaxPartCount)
+	}
+	*p = Part{Number: number, Count: count}
+	return nil
+}
+
+// finishesRestore reports whether the command of p does the steps that precede or follow all records.
+func (p Part) finishesRestore() bool { return p.Number <= 1 }
+
+// hasKey keeps each chart in one part, which orders its records.
+func (p Part) hasKey(key string) bool {
+	return p.Count == 0 || xxh3.HashString(cmp.Or(chart.ParsePatientID(key), key))%uint64(p.Count) == uint64(p.Number-1)
+}
+
+// receipts is the stored value of receiptsKey.
+type receipts struct {
+	Restore  restoreID       `json:"restore"`
+	Finished map[int]receipt `json:"finished"` // by Part.Number
+}
+
+// restoreID is equal for all parts of one restore. A receipt counts only for its restoreID.
+type restoreID struct {
+	Format         int    `json:"format"`
+	ClusterID      string `json:"clusterId"`
+	RecoveredEpoch uint64 `json:"recoveredEpoch"`
+	ResumedEpoch   uint64 `json:"resumedEpoch"`
+	Backup         string `json:"backup"`
+	PartCount      int    `json:"partCount"`
+	Overwrites     bool   `json:"overwrites"`
+}
+
+type receipt struct {
+	Counts         bulk.Counts `json:"counts"`
+	HasSkippedList bool        `json:"hasSkippedList"` // see bulk.LedgerGuard
+}
+
+// decodeReceipts takes a damaged value for one without receipts.
+func decodeReceipts(record records.Record) (stored receipts) {
+	if json.Unmarshal(record.Value, &stored) != nil || stored.Finished == nil {
+		return receipts{}
+	}
+	return stored
+}
+
+func (s *stateRestorer) readReceipts(ctx context.Context) (records.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.GetTimeout())
+	defer cancel()
+	return s.restorer.readIfDecryptable(ctx, receiptsKey)
+}
+
+// updateReceipts writes the receipts after change, unless that returns an error.
+func (s *stateRestorer) updateReceipts(ctx context.Context, change func(*receipts) error) error {
+	return s.store.UpdateRecord(ctx, receiptsKey, func(current records.Record) (next envelope.Plaintext, err error) {
+		stored := decodeReceipts(current)
+		if err = change(&stored); err == nil {
+			next.Value, err = json.Marshal(stored)
+		}
+		return next, err
+	})
+}
+
+// discardReceipts precedes an undivided restore, which may replace what the parts of another have written.
+func (s *stateRestorer) discardReceipts(ctx context.Context) error {
+	current, err := s.readReceipts(ctx)
+	if err != nil || s.options.IsDryRun || decodeReceipts(current).Finished == nil {
+		return err
+	}
+	return s.updateReceipts(ctx, func(stored *receipts) error {
+		*stored = receipts{}
+		return nil
+	})
+}
+
+// beginPart sets s.restoreID, and reports whether the part already has its receipt.
+func (s *stateRestorer) beginPart(ctx context.Context) (isFinished bool, err error) {
+	if s.options.Part.Count == 0 {
+		return false, s.discardReceipts(ctx)
+	}
+	if role := s.store.Identity.Role; role != pki.RoleAdmin {
+		return false, fmt.Errorf("the certificate has the role %s, but a part of a restore needs the role admin", role)
+	}
+	if err := s.waitForSuspension(ctx); err != nil {
+		return false, err
+	}
+	err = s.updateReceipts(ctx, func(stored *receipts) error {
+		if _, hasReceipt := stored.Finished[s.options.Part.Number]; stored.Restore == s.restoreID {
+			isFinished = hasReceipt
+			return bulk.ErrUnchanged
+		}
+		*stored = receipts{Restore: s.restoreID, Finished: map[int]receipt{}}
+		return nil
+	})
+	return isFinished, err
+}
+
+// waitForSuspension sets s.restoreID once part 1 or a recovery has suspended partitions.
+func (s *stateRestorer) waitForSuspension(ctx context.Context) error {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		if _, err := s.readReceipts(ctx); err != nil { // a read updates the map
+			return err
+		}
+		clusterMap, summary := s.store.Store.Map(), s.source.Summary
+		switch {
+		case clusterMap.Recovery.CountSuspendedPartitions() > 0:
+			s.restoreID = restoreID{
+				Format: receiptsFormat, ClusterID: clusterMap.ClusterID,
+				RecoveredEpoch: clusterMap.Recovery.RecoveredEpoch, ResumedEpoch: clusterMap.Recovery.ResumedEpoch,
+				Backup:    fmt.Sprint(summary.ClusterID, " ", summary.StartedAt.UnixNano(), " ", summary.Checksum),
+				PartCount: s.options.Part.Count, Overwrites: s.options.Overwrite,
+			}
+			return nil
+		case s.options.Part.finishesRestore():
+			return errors.New("the cluster has records and no suspended partition, so no record was written; " +
+				"--part needs an empty cluster, or one that awaits a restore after recover")
+		case isFirstAttempt:
+			s.printNotice("waiting for part 1 to suspend the cluster")
+		}
+		if !clock.Sleep(ctx, pollInterval) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// finishPart stores own, unless the part has a receipt. For part 1, it then waits for the other parts.
+// It returns the sum of the receipts that the command reports.
+func (s *stateRestorer) finishPart(ctx context.Context, own receipt) (receipt, error) {
+	part := s.options.Part
+	if part.Count == 0 {
+		return own, nil
+	}
+	err := s.updateReceipts(ctx, func(stored *receipts) error {
+		if stored.Restore != s.restoreID {
+			return errOtherRestore
+		}
+		if earlier, hasReceipt := stored.Finished[part.Number]; hasReceipt {
+			own = earlier
+			return bulk.ErrUnchanged
+		}
+		stored.Finished[part.Number] = own
+		return nil
+	})
+	if err != nil || !part.finishesRestore() {
+		return own, err
+	}
+	return s.waitForParts(ctx)
+}
+
+// waitForParts returns the sum of all parts' receipts.
+func (s *stateRestorer) waitForParts(ctx context.Context) (receipt, error) {
+	for reportedCount := 0; ; {
+		current, err := s.readReceipts(ctx)
+		if err != nil {
+			return receipt{}, err
+		}
+		stored := decodeReceipts(current)
+		if stored.Restore != s.restoreID {
+			return receipt{}, errOtherRestore
+		}
+		sum, missingNumbers := stored.sumReceipts()
+		if len(missingNumbers) == 0 {
+			return sum, nil
+		}
+		if len(missingNumbers) != reportedCount {
+			reportedCount = len(missingNumbers)
+			s.printNotice("waiting for the parts " + strings.Join(missingNumbers, ", "))
+		}
+		if !clock.Sleep(ctx, pollInterval) {
+			return sum, context.Cause(ctx)
+		}
+	}
+}
+
+func (r receipts) sumReceipts() (sum receipt, missingNumbers []string) {
+	for number := 1; number <= r.Restore.PartCount; number++ {
+		next, isFinished := r.Finished[number]
+		if !isFinished {
+			missingNumbers = append(missingNumbers, strconv.Itoa(number))
+		}
+		sum.Counts.AddCounts(next.Counts)
+		sum.HasSkippedList = sum.HasSkippedList || next.HasSkippedList
+	}
+	return sum, missingNumbers
+}
+
+func (s *stateRestorer) printNotice(text string) {
+	if s.options.Progress != nil {
+		fmt.Fprintln(s.options.Progress, text)
+	}
+}
