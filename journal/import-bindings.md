@@ -109,7 +109,7 @@ read incomplete lists, match the new reasons, trust the first HTTPS certificate,
 
 The fuzzer of the real commands, without changing maps or server faults, passed 139 seeds from 9502023 on with 993 dry runs. One more ended in an undiagnosed error of its checker, which could not parse a list.
 
-These leads remain open:
+Two blocks after an upgrade (import-lead-c) are consequences of the rule, and stay. Each is one conflict about one patient, which one confirmation ends; `testdata/bindings/upgrades.txt` shows both.
 
-- The undo of a rename by release 0.4.0 blocks the next export.
-- A chart's owner stays blocked after an intruder from release 0.4.0 is unbound.
+- The undo of a rename by release 0.4.0 leaves the binding with the new name, so the former one is a conflict. That run has no revision to return to. Taking the person from the reverted `Patient` record would let a client's edit of that record change a binding.
+- A chart's owner stays blocked after an intruder from release 0.4.0 is unbound. Clinicians have seen and may have edited a mixed chart, and ending one source's dispute by another source's command is what triage-4 did in release 0.4.0.
