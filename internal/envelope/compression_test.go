@@ -2,7 +2,10 @@ package envelope
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -67,5 +70,49 @@ func TestOpenRequiresMemoryForTheDecompressedSize(t *testing.T) {
 	})
 	if !errors.Is(err, errRefused) || requestedBytes != 1<<20 {
 		t.Errorf("OpenInPlace requested %d bytes and returned %v, expected %d and %v", requestedBytes, err, 1<<20, errRefused)
+	}
+}
+
+func generateList(random *rand.Rand, valueBytes int) []byte {
+	list := []byte("[")
+	for len(list) < valueBytes {
+		list = fmt.Appendf(list, `{"resourceType":"AllergyIntolerance","criticality":"high","id":"%x"},`, random.Uint64())
+	}
+	return list[:valueBytes]
+}
+
+func TestListsOfEverySizeAreCompressedIntoFewSizes(t *testing.T) {
+	keyring, random := newFixedKeyring(t), rand.New(rand.NewPCG(1, 1))
+	storedSizes := map[int]bool{}
+	for valueBytes := wire.MaxValueBytes; valueBytes >= minCompressedValueBytes; valueBytes = valueBytes * 15 / 16 {
+		expected := Plaintext{Key: "k", Writer: "w", Provenance: []byte("p"), Value: generateList(random, valueBytes)}
+		version, stored := keyring.Seal(wire.RecordID{}, 7, 9, expected)
+		actual, err := keyring.Open(wire.RecordID{}, version, stored)
+		if err != nil || !reflect.DeepEqual(actual, expected) || len(stored) > valueBytes/2+64 {
+			t.Fatalf("%d bytes were stored in %d, and Open returned %d bytes and %v", valueBytes, len(stored), len(actual.Value), err)
+		}
+		if valueBytes <= 4096 {
+			storedSizes[len(stored)] = true
+		}
+	}
+	if len(storedSizes) > 16 {
+		t.Errorf("lists of up to 4096 bytes have %d stored sizes, expected at most 16", len(storedSizes))
+	}
+}
+
+func TestOtherValuesAreStoredUncompressed(t *testing.T) {
+	keyring, data := newFixedKeyring(t), make([]byte, 100_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	attachment := fmt.Appendf(nil, `{"data":"%s"}`, base64.StdEncoding.EncodeToString(data))
+	for name, value := range map[string][]byte{
+		"small":            slices.Concat([]byte("["), make([]byte, minCompressedValueBytes-2)),
+		"not JSON":         make([]byte, 100_000),
+		"attachment":       attachment,
+		"small attachment": attachment[:2000],
+	} {
+		plaintext := Plaintext{Value: value}
+		if _, stored := keyring.Seal(wire.RecordID{}, 7, 9, plaintext); len(stored) != plaintext.GetSealedBytes() {
+			t.Errorf("%s value has %d stored bytes, expected %d", name, len(stored), plaintext.GetSealedBytes())
+		}
 	}
 }

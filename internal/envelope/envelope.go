@@ -52,6 +52,7 @@ const (
 	nonceOffset          = 1 + 4
 	headerBytes          = nonceOffset + chacha20poly1305.NonceSizeX
 	plaintextHeaderBytes = 6
+	extensionLengthBytes = 2
 	minStoredBytes       = headerBytes + chacha20poly1305.Overhead
 )
 
@@ -72,7 +73,7 @@ type Plaintext struct {
 	Provenance []byte
 }
 
-// GetSealedBytes returns the size of p's envelope.
+// GetSealedBytes returns the size of p's envelope without compression, which is its maximum.
 func (p Plaintext) GetSealedBytes() int {
 	return minStoredBytes + plaintextHeaderBytes + len(p.Key) + len(p.Writer) + len(p.Provenance) + len(p.Value)
 }
@@ -118,10 +119,19 @@ func (k *Keyring) sealPlaintext(id KeyID, aead cipher.AEAD, record wire.RecordID
 	if p.Deleted {
 		flags = flagDeleted
 	}
-	stored := make([]byte, 0, p.GetSealedBytes())
-	stored = append(append(append(stored, plainFormat), id[:]...), nonce[:]...)
+	format := byte(plainFormat)
+	if frame := compressValue(p.Value); frame != nil {
+		format = extendedFormat
+		flags |= flagCompressed
+		p.Value = frame
+	}
+	stored := make([]byte, 0, p.GetSealedBytes()+extensionLengthBytes)
+	stored = append(append(append(stored, format), id[:]...), nonce[:]...)
 	stored = append(binary.BigEndian.AppendUint16(append(stored, flags), uint16(len(p.Key))), byte(len(p.Writer)))
 	stored = binary.BigEndian.AppendUint16(stored, uint16(len(p.Provenance)))
+	if format == extendedFormat {
+		stored = binary.BigEndian.AppendUint16(stored, 0)
+	}
 	stored = append(append(append(append(stored, p.Key...), p.Writer...), p.Provenance...), p.Value...)
 
 	scratch := k.getScratch()

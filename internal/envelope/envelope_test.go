@@ -128,7 +128,8 @@ func FuzzOpen(f *testing.F) {
 		header := slices.Clone(authentic[:headerBytes])
 		stored := keyring.valueKeys.Load().active.Seal(header, authentic[nonceOffset:headerBytes], input, appendAssociatedData(nil, header, record, version))
 		if plaintext, err := keyring.Open(record, version, stored); err == nil {
-			if _, resealed := keyring.SealWithNonce(record, 7, 9, plaintext, [24]byte{3}); !bytes.Equal(resealed, stored) {
+			_, resealed := keyring.SealWithNonce(record, 7, 9, plaintext, [24]byte{3})
+			if resealed[0] == plainFormat && !bytes.Equal(resealed, stored) {
 				t.Fatalf("plaintext %x decodes to %+v, which encodes differently", input, plaintext)
 			}
 		}

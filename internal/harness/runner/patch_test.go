@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -24,10 +25,15 @@ var (
 	defaultWideArea = slices.Concat(defaultGroup, wideAreaLinks)
 )
 
-// newEntry returns a JSON object of entryBytes bytes.
+// newEntry returns a JSON object of entryBytes bytes. Its text is random, so that clients do not compress the lists.
 func newEntry(id, entryBytes int) string {
-	start := fmt.Sprintf(`{"id":%d,"type":"a","text":"`, id)
-	return start + strings.Repeat("x", entryBytes-len(start)-len(`"}`)) + `"}`
+	const alphabet = "!#$%&'()*+,-./0123456789:;<=>?@ABCDEFGHIJKLMNOPQRSTUVWXYZ[]^_`abcdefghijklmnopqrstuvwxyz{|}~"
+	random := rand.New(rand.NewPCG(uint64(id), 0))
+	entry := fmt.Appendf(nil, `{"id":%d,"type":"a","text":"`, id)
+	for len(entry) < entryBytes-len(`"}`) {
+		entry = append(entry, alphabet[random.IntN(len(alphabet))])
+	}
+	return string(entry) + `"}`
 }
 
 func newAddition(id, entryBytes int) []byte {
