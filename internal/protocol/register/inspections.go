@@ -96,7 +96,7 @@ func (o *operation) restartInspectedWindow(c *candidate) {
 }
 
 // awaitsSubstitutes waits for the members that could take the place of the disqualified holders of c. A new window
-// costs a round and discards their replies, so the wait is at least half as long as the present round has taken.
+// costs a round and discards their replies, so the wait lasts until the next hedge or retry, and at least half a round.
 func (o *operation) awaitsSubstitutes(c *candidate, counted quorum.Set) bool {
 	expected := counted
 	for member := range (c.requested.outstanding &^ o.window.inspected &^ o.group.Plan.Silent).All {
@@ -108,7 +108,7 @@ func (o *operation) awaitsSubstitutes(c *candidate, counted quorum.Set) bool {
 		return false
 	}
 	if o.window.substitutesDueAt == 0 {
-		o.window.substitutesDueAt = max(o.now+(o.now-o.ackWindowStart)/2, o.ackWindowStart+o.group.Plan.HedgeDelay)
+		o.window.substitutesDueAt = max(o.now+o.group.Plan.HedgeDelay/2, o.nextTick)
 	}
 	return o.isPostponed(o.window.substitutesDueAt)
 }
