@@ -93,8 +93,12 @@ func groupConfirmations(resolutions map[merge.Conflict]merge.Resolution) map[str
 // checkConfirmations refuses a confirmation after which entries would be in no chart, or in another person's.
 func (s *bindingStage) checkConfirmations() error {
 	slices.SortFunc(s.confirmed, func(a, b verdict) int { return cmp.Compare(a.State.ChartID, b.State.ChartID) })
-	for _, confirmed := range s.confirmed {
+	for index, confirmed := range s.confirmed {
 		key := chart.FormatPatientKey(confirmed.State.ChartID)
+		if index > 0 && confirmed.competesWith(s.confirmed[index-1]) {
+			return fmt.Errorf("%w: the lines confirm two patients for %s, and the patient map does not join them; give "+
+				"one of them another chart in the map, unbind it, or add same_as", ErrConfirmation, key)
+		}
 		if s.blocked.hasChart(confirmed.State.ChartID) {
 			return fmt.Errorf("%w: %s stays blocked, because another patient of the source has a conflict about that "+
 				"chart, or the export precedes the confirmed name; resolve both patients together, with the newest export",
@@ -110,6 +114,13 @@ func (s *bindingStage) checkConfirmations() error {
 		}
 	}
 	return nil
+}
+
+// competesWith reports whether two patients of a source have one chart, although no same_as joins them.
+// No patient map has such rows, but a patient that the map omits keeps its last claim.
+func (v verdict) competesWith(other verdict) bool {
+	isJoined := cmp.Or(v.State.SameAs, v.Patient) == cmp.Or(other.State.SameAs, other.Patient)
+	return v.State.ChartID == other.State.ChartID && !isJoined
 }
 
 // reportBindingConflicts reports the conflicts that the bindings have after the command.
