@@ -39,8 +39,8 @@ type testServer struct {
 	address string
 }
 
-func startServer(t *testing.T, options ListenerOptions) testServer {
-	return serveListener(t, must(net.Listen("tcp", "127.0.0.1:0")), options)
+func startServer(t *testing.T) testServer {
+	return serveListener(t, must(net.Listen("tcp", "127.0.0.1:0")), ListenerOptions{})
 }
 
 // serveListener acknowledges every request until the test ends.
