@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 )
 
@@ -46,6 +47,11 @@ type Sketch struct {
 	Cells    []SketchCell
 	Checksum uint64
 	Counters [SketchCounterCount]int8
+}
+
+// String lets a trace show the sketch of a reply, and not its address.
+func (s *Sketch) String() string {
+	return fmt.Sprintf("%d records in %d cells with checksum %x", s.RecordCount, len(s.Cells), s.Checksum)
 }
 
 // SketchCell is one cell of a Sketch.
