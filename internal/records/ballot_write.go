@@ -124,7 +124,7 @@ func (w *write) explainConflict(etag wire.Version) error {
 
 // SealAnnouncement implements proposer.Batcher.
 func (w *write) SealAnnouncement(message []byte) ([]byte, error) {
-	return w.env.store.sealMessage(w.id, proposer.AnnouncementVersion, message)
+	return w.env.store.sealMessage(w.env.ctx, w.id, proposer.AnnouncementVersion, message)
 }
 
 // OpenAnnouncement implements proposer.Batcher.

@@ -71,6 +71,7 @@ func (w *write) runProtocol() (wire.Version, error) {
 	return w.writeInBallots()
 }
 
+// getReplacement returns what a Put or a Delete stores, without a provenance.
 func (w *write) getReplacement() envelope.Plaintext {
 	put, isPut := w.Change.(Put)
 	return envelope.Plaintext{Key: w.Key, Writer: w.writer, Value: put.Value, Deleted: !isPut}
