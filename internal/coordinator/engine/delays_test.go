@@ -74,7 +74,7 @@ func TestWindowsFollowTheRouteAndNotAPastCongestion(t *testing.T) {
 	f.readAtIntervals(3, time.Second)
 	queueingDelay = 0
 	f.readAtIntervals(2, time.Second)
-	expectBetween(t, "the window after a congestion", window, normalWindow, normalWindow+followUpMargin)
+	expectBetween(t, "the window after a congestion", window, normalWindow, normalWindow+syncMargin)
 
 	f.links[1].roundTrip += 10 * time.Millisecond
 	f.readAtIntervals(600, time.Second)

@@ -24,8 +24,8 @@ const (
 	// collectionDelay is the least time for which an audit or catch-up read waits for every member.
 	collectionDelay = 100 * time.Millisecond
 
-	// followUpMargin allows for a Store's fsync and for jitter, in each window and again in the wait for its follow-ups.
-	followUpMargin = 5 * time.Millisecond
+	// syncMargin allows for a Store's fsync and for jitter, in each window and again in the wait for its follow-ups.
+	syncMargin = 5 * time.Millisecond
 	// Below minFollowUpRoundTrip a second round costs less than the follow-ups that would save it.
 	minFollowUpRoundTrip = 2 * time.Millisecond
 	// One operation in supersededCommitInterval commits its version although members hold higher
@@ -109,17 +109,25 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 		reliedCount = thresholds.Exclusion
 	}
 	plan.HedgeDelay = p.chooseHedgeDelay(r, reliedCount)
+	lastReplyDelay := plan.HedgeDelay
+	isWideArea := !isNarrow && !r.isLocal()
+	if isWideArea {
+		lastReplyDelay = p.chooseHedgeDelay(r, r.countComparableMembers())
+	}
+	if isWideArea && request.needsWriteQuorum {
+		plan.HedgeDelay = lastReplyDelay + syncMargin
+	}
 	if request.isCollecting {
 		plan.HedgeDelay = max(plan.HedgeDelay, collectionDelay)
 	} else {
 		plan.Excluded = r.excluded
 	}
 	for member := range r.estimates {
-		if r.estimates[member].delay > plan.HedgeDelay {
+		if r.estimates[member].delay > max(plan.HedgeDelay, lastReplyDelay) {
 			plan.Silent.Add(member)
 		}
 	}
-	if !isNarrow && request.load != loadSaturated && !request.isCollecting && !request.isRegular && !r.isLocal() {
+	if isWideArea && request.load != loadSaturated && !request.isCollecting && !request.isRegular {
 		r.addWindows(&plan)
 	}
 	return plan, isNarrow
@@ -132,6 +140,20 @@ func (p *planner) chooseHedgeDelay(r *ranking, memberCount int) (delay time.Dura
 	}
 	delay += delay * time.Duration(p.hedgeMargin.Load()) / hedgeMarginScale
 	return min(max(delay, minHedgeDelay), maxHedgeDelay)
+}
+
+// countComparableMembers returns q plus the number of further members that answer sooner than a second round would.
+// An operation needs one of those for each liar and each stopped member among the first q.
+func (r *ranking) countComparableMembers() int {
+	var quorumDelay time.Duration
+	count := r.thresholds.WriteQuorum
+	for _, member := range r.order[:count] {
+		quorumDelay = max(quorumDelay, r.estimates[member].delay)
+	}
+	for count < len(r.order) && r.estimates[r.order[count]].delay < 2*quorumDelay {
+		count++
+	}
+	return count
 }
 
 // countMembersToAsk returns the length of the prefix of the order that an idle client asks. It reconnects to a
@@ -152,18 +174,25 @@ func (r *ranking) isLocal() bool {
 	})
 }
 
-// addWindows asks each member for follow-ups until the reply of the farthest member of the nearest write quorum is due.
-// It ignores queueing, because an idle client's averages reflect a congestion for seconds after its end.
+// addWindows asks each member for follow-ups until the last comparable member's reply is due.
+// The read waits for them only a little longer than for the q-th reply, because the writer may have crashed.
 func (r *ranking) addWindows(plan *register.Plan) {
-	var windowEnd time.Duration
-	for _, member := range r.order[:r.thresholds.WriteQuorum] {
-		windowEnd = max(windowEnd, r.estimates[member].baseRoundTrip+followUpMargin)
-	}
-	plan.FollowUpDelay, r.windows = windowEnd+followUpMargin, r.windows[:0]
+	plan.FollowUpDelay = r.findBaseRoundTrip(r.thresholds.WriteQuorum) + 2*syncMargin
+	windowEnd := r.findBaseRoundTrip(r.countComparableMembers()) + syncMargin
+	r.windows = r.windows[:0]
 	for member := range r.estimates {
 		r.windows = append(r.windows, min(max(windowEnd-r.estimates[member].baseRoundTrip, 0), wire.MaxWindow))
 	}
 	plan.Windows = r.windows
+}
+
+// findBaseRoundTrip returns the longest round trip to the first memberCount members.
+// It ignores queueing, because an idle client's averages reflect a congestion for seconds after its end.
+func (r *ranking) findBaseRoundTrip(memberCount int) (longest time.Duration) {
+	for _, member := range r.order[:memberCount] {
+		longest = max(longest, r.estimates[member].baseRoundTrip)
+	}
+	return longest
 }
 
 // recordHedge moves the hedge delay toward the quantile at which one operation in hedgeInterval

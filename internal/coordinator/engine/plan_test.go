@@ -52,9 +52,11 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 		silent               []int
 	}{
 		{"busy", func(*planInput) {}, fastestFirst, 5, 1, 16, []int{0, 1, 2, 3}},
-		{"idle", func(i *planInput) { i.load = loadIdle }, fastestFirst, 9, 3, 18, []int{0, 1}},
-		{"probe", func(i *planInput) { i.isProbe = true }, fastestFirst, 9, 3, 18, []int{0, 1}},
-		{"no recent reply from the fifth member", func(i *planInput) { i.health[4].LastReplyAt -= responsiveAge }, fastestFirst, 9, 3, 18, []int{0, 1}},
+		{"idle", func(i *planInput) { i.load = loadIdle }, fastestFirst, 9, 3, 18, nil},
+		{"farther than a second round", func(i *planInput) { i.load, i.health[0].RoundTrip = loadIdle, 34*time.Millisecond }, fastestFirst, 9, 3, 18, []int{0}},
+		{"write", func(i *planInput) { i.needsWriteQuorum = true }, fastestFirst, 9, 1, 25, nil},
+		{"probe", func(i *planInput) { i.isProbe = true }, fastestFirst, 9, 3, 18, nil},
+		{"no recent reply from the fifth member", func(i *planInput) { i.health[4].LastReplyAt -= responsiveAge }, fastestFirst, 9, 3, 18, nil},
 		{"no recent reply from the sixth member", func(i *planInput) { i.health[3].LastReplyAt -= responsiveAge }, fastestFirst, 5, 1, 16, []int{0, 1, 2, 3}},
 		{"excluded", func(i *planInput) { i.health[8].excludedUntil = planTime + 1 }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
 		{"no longer excluded", func(i *planInput) { i.health[8].excludedUntil = planTime }, fastestFirst, 5, 1, 16, []int{0, 1, 2, 3}},
@@ -62,8 +64,8 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 		{"suspect of a saturated client", func(i *planInput) { i.health[8].missScore, i.load = 1, loadSaturated }, fastestSixth, 5, 1, 17, []int{0, 1, 2}},
 		{"erratic", func(i *planInput) { i.health[8].RoundTripDeviation *= 10 }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
 		{"silent", func(i *planInput) { i.health[8].WaitingSince = planTime - time.Second }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
-		{"untried", func(i *planInput) { i.health[8].Connected, i.health[8].IsUntried, i.isProbe = false, true, true }, fastestLast, 9, 3, 19, []int{0, 8}},
-		{"disconnected", func(i *planInput) { i.health[8].Connected, i.isProbe = false, true }, fastestLast, 8, 3, 19, []int{0, 8}},
+		{"untried", func(i *planInput) { i.health[8].Connected, i.health[8].IsUntried, i.isProbe = false, true, true }, fastestLast, 9, 3, 19, []int{8}},
+		{"disconnected", func(i *planInput) { i.health[8].Connected, i.isProbe = false, true }, fastestLast, 8, 3, 19, []int{8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			input := newPlanInput()
@@ -91,12 +93,12 @@ func TestContendedRecordIsReadFromEveryMember(t *testing.T) {
 	requireEqual(t, "AskCount after an uncontended read", contended.choosePlan(p).AskCount, 5)
 }
 
-func TestWindowsEndWhenTheWriteQuorumsLastReplyIsDue(t *testing.T) {
+func TestWindowsEndWhenTheLastUsefulReplyIsDue(t *testing.T) {
 	input := newPlanInput()
 	input.load = loadIdle
 	plan := input.choosePlan(new(planner))
-	requireEqual(t, "FollowUpDelay", plan.FollowUpDelay, 16*time.Millisecond+2*followUpMargin)
-	requireEqual(t, "window of the nearest member", plan.Windows[8], 6*time.Millisecond+followUpMargin)
+	requireEqual(t, "FollowUpDelay", plan.FollowUpDelay, 16*time.Millisecond+2*syncMargin)
+	requireEqual(t, "window of the nearest member", plan.Windows[8], 8*time.Millisecond+syncMargin)
 	input.load, input.isProbe = loadSaturated, true
 	requireEqual(t, "number of windows of a saturated client", len(input.choosePlan(new(planner)).Windows), 0)
 }

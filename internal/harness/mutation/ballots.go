@@ -94,6 +94,16 @@ var replicaBallotMutations = []Mutation{
 
 var roundMutations = []Mutation{
 	{
+		Name: "prior-inspection-in-any-window", File: "evidence.go",
+		Old: "c.requested.isNew = false", New: "",
+		Test: "TestOnlyInspectionsFromBeforeTheFirstStoreArePrior", NeedsSchedule: true,
+	},
+	{
+		Name: "prior-inspection-in-any-epoch", File: "store.go",
+		Old: "s.options.IsNew = false", New: "",
+		Test: "TestOnlyInspectionsFromBeforeTheFirstStoreArePrior", NeedsSchedule: true,
+	},
+	{
 		Name: "reader-counts-a-commit-in-any-ballot", File: "decision.go",
 		Old: "claim.RecordBallot == version.RecordBallot && ", New: "",
 		Test: "TestCommitOfAHigherBallotDoesNotStabilizeAVersion",

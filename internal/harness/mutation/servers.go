@@ -69,6 +69,16 @@ var serverMutations = []Mutation{
 		Test: "TestCorruptTableCostsItsVersionAndTheFloor", NeedsSchedule: true,
 	},
 	{
+		Name: "prior-inspection-hides-later-ones", File: "replica/inspection.go",
+		Old: "number > v.priorInspection", New: "v.priorInspection == 0",
+		Test: "TestReaderWithAStoppedClockCountsNoLostCopy", TestPackage: simulationPackage,
+	},
+	{
+		Name: "prior-inspection-of-any-opening", File: "replica/inspection.go",
+		Old: "request.PriorInspection.OpeningID != r.opening.OpeningID", New: "false",
+		Test: "TestInspectionBeforeTheFirstStoreDisqualifiesNoHolder", NeedsSchedule: true,
+	},
+	{
 		Name: "any-commit-hides-inspections", File: "replica/inspection.go",
 		Old: "acceptor.IsCoveredByCommit(version, &committed.version)", New: "!committed.version.Less(*version)",
 		Test: "TestCommitInAnotherBallotHidesNoInspection", NeedsSchedule: true,

@@ -77,6 +77,7 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 func (c *call) storeVersion(prepared *register.PrepareResult, options register.StoreOptions, sent *proposal) (register.StoreResult, error) {
 	options.Version.RecordBallot = prepared.Ballot
 	options.Version.TableDigest = wire.ComputeTableDigest(options.Table)
+	options.IsNew = true // An exclusive ballot has one version, and a plain write seals a new value for each attempt.
 	options.HighestRound = prepared.HighestRound
 	options.Epoch = c.epoch
 	options.FailureCount = c.contention.failureCount

@@ -215,5 +215,6 @@ func (e *evidence) discardAcknowledgements(now time.Duration) {
 	e.ackWindowStart, e.windowNumber = now, e.windowNumber+1
 	for _, c := range e.candidates {
 		c.recentHolders, c.recoveringHolders, c.incompleteHolders, c.requested.inspected = 0, 0, 0, 0
+		c.requested.isNew = false
 	}
 }

@@ -61,3 +61,35 @@ func TestLiarRestartsAWindowOnlyOnce(t *testing.T) {
 	f.answer(wire.KindFetch, makeInspectedReply(1, 1), 7)
 	f.requireDone(true)
 }
+
+// knownInspections implements InspectionCache with one inspection for all members.
+type knownInspections struct{ latest wire.Inspection }
+
+func (k *knownInspections) GetInspection(int) wire.Inspection { return k.latest }
+
+func (k *knownInspections) SetInspection(_ int, latest wire.Inspection) { k.latest = latest }
+
+func TestOnlyInspectionsFromBeforeTheFirstStoreArePrior(t *testing.T) {
+	first := wire.Inspection{OpeningID: 1, Number: 1}
+	startNewStore := func(isNew bool) *fixture {
+		f, store := startStore(t, StoreOptions{})
+		f.group.Inspections = &knownInspections{first}
+		store.Reset(wire.RecordID{}, StoreOptions{Version: makeEdit(1, 1), Value: makeValue(1), Table: testTable, IsNew: isNew})
+		return f.restartOperation()
+	}
+	checkPrior := func(f *fixture, description string, expected wire.Inspection) {
+		t.Helper()
+		if actual := f.findRequest(wire.KindStore).PriorInspection; actual != expected {
+			t.Errorf("PriorInspection %s is %v, expected %v", description, actual, expected)
+		}
+	}
+	checkPrior(startNewStore(true), "of a new version", first)
+	checkPrior(startNewStore(false), "of another version", wire.Inspection{})
+	checkPrior(startNewStore(true).restartOperation(), "in the next epoch", wire.Inspection{})
+
+	f := startNewStore(true)
+	inspected := wire.Reply{LatestInspection: wire.Inspection{OpeningID: 1, Number: 2}, MissedByNumber: 2}
+	f.answer(wire.KindStore, inspected, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+	f.answer(wire.KindFetch, inspected, 0) // The member has lost the version.
+	checkPrior(f, "in the next window", wire.Inspection{})
+}

@@ -67,6 +67,8 @@ type StoreOptions struct {
 	Value, Table []byte
 	// HighestRound makes each member that admits Version raise its promise to that round, so that their next promises agree.
 	HighestRound uint64
+	// IsNew promises that no host has sent Version. Readers can then count its holders without knowing their inspections.
+	IsNew bool
 	// IsReplaced only shows Value to a write quorum, which keeps nothing. Another write has replaced it already.
 	IsReplaced bool
 	// Epoch, unless 0, is that of the reply from which Version derives. The driver fails the Store in a later generation.

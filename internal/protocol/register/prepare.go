@@ -34,6 +34,8 @@ type prepareProgress struct {
 
 	answered quorum.Set // members that have promised or declined
 	declined quorum.Set
+	// provenLiars are those that the plan excludes from reads.
+	provenLiars quorum.Set
 	// quorumAnsweredAt is the argument of hasWaitExpired.
 	quorumAnsweredAt time.Duration
 
@@ -74,11 +76,12 @@ func (p *Prepare) Result() PrepareResult { return p.result }
 // Start implements Operation.
 func (p *Prepare) Start(now time.Duration, group Group) {
 	plan := &group.Plan
+	excluded := plan.Excluded
 	plan.Excluded = 0
 	plan.Windows = nil
 	plan.AsksPendingValues = false
 	p.pages.clearProgress(now, group)
-	p.prepareProgress = prepareProgress{minimum: p.options.Minimum, allowsShared: p.options.AllowsShared}
+	p.prepareProgress = prepareProgress{minimum: p.options.Minimum, allowsShared: p.options.AllowsShared, provenLiars: excluded}
 	p.summaries = resizeAndClear(p.summaries, group.Thresholds.GroupSize)
 	p.advance()
 }

@@ -34,7 +34,9 @@ func (p *Prepare) recordPromise(request *sentRequest, reply *wire.Reply) (hasUsa
 	isDeclined := reply.Status == wire.StatusDeclined
 	hasUsablePage = hasPage(reply) && !isDeclined
 	if p.hasBallot() {
-		p.answered.Add(member)
+		if !p.answered.Contains(member) {
+			p.recordSummary(member, reply)
+		}
 		// No page from before a source's promise may remain.
 		replacesAllPages := request.cursor == nil && len(r.reports[member].later) == 0
 		if hasUsablePage && reply.Promise == p.ballot && replacesAllPages {
@@ -49,17 +51,21 @@ func (p *Prepare) recordPromise(request *sentRequest, reply *wire.Reply) (hasUsa
 	case !r.countsTowardQuorum(member, reply.State):
 		r.recordFailure(member, refusalError(wire.StatusRecovering))
 	}
+	r.recordPromise(member, reply.Promise)
+	p.recordSummary(member, reply)
+	return hasUsablePage
+}
+
+func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
 	p.answered.Add(member)
 	p.declined.Remove(member)
-	if isDeclined {
+	if reply.Status == wire.StatusDeclined {
 		p.declined.Add(member)
 	}
-	r.recordPromise(member, reply.Promise)
 	p.summaries[member] = memberSummary{reply.Counter, reply.PendingCount, reply.Committed.Position(), math.MaxInt}
 	if reply.RefusedValueBytes != 0 {
 		p.summaries[member].maxStoredBytes = int(reply.RefusedValueBytes) - 1
 	}
-	return hasUsablePage
 }
 
 // findAvailableMembers returns the members that have answered, and could store the value as far as their disks
@@ -92,7 +98,9 @@ func (p *Prepare) selectBallot() {
 	case isFound && p.needsPruning():
 		p.finish(PrepareResult{NeedsPruning: true})
 	case isFound:
-		p.finish(PrepareResult{IsPromised: true, Ballot: ballot})
+		if p.checkSupport(ballot, p.answered) {
+			p.finish(PrepareResult{IsPromised: true, Ballot: ballot})
+		}
 	case !r.hasWaitExpired(available, max(missingCount, 1), p.options.FailureCount, &p.quorumAnsweredAt):
 	case missingCount <= 0 && !p.hasAligned:
 		p.alignPromises()

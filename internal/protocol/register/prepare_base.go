@@ -33,7 +33,7 @@ func (p *Prepare) selectBase() {
 	verified, unverified := p.findBases()
 	switch {
 	case verified != nil:
-		if r.isStable(verified) || !p.confirmBase(verified) {
+		if p.checkSupport(p.ballot, verified.vouchers) && (r.isStable(verified) || !p.confirmBase(verified)) {
 			p.finishWithBase(verified)
 		}
 	case p.stalledRetryCount >= minStalledRetryCount+p.options.FailureCount:

@@ -44,6 +44,7 @@ func TestOnlyMembersThatPromisedTheBallotExclude(t *testing.T) {
 	f.answer(wire.KindPrepare, makePromise(4, committed, pending), 0, 1)
 	f.checkDone(false)
 	f.answer(wire.KindPrepare, makePromise(4, committed, pending), 7)
+	f.tick() // The last member does not answer.
 	if result := prepare.Result(); result.Base.Version != pending || result.IsBaseStable {
 		t.Errorf("result is %+v, expected the pending version as an unstable base", result)
 	}

@@ -129,8 +129,8 @@ func (r *Read) sendWriteBack() {
 
 // awaitsFollowUps reports whether follow-ups may still save the write-back of c. A member with a truncated page sends none.
 func (r *Read) awaitsFollowUps(c *candidate) bool {
-	if c.version.RecordBallot.IsExclusive() && r.needsNewAckWindow() {
-		return false // Only a Commit could still save it, and the write-back's own follow-ups report that too.
+	if disqualified := c.holders &^ c.recentHolders; (r.reported&^disqualified).Len() < r.thresholds.WriteQuorum && disqualified != 0 {
+		return false // Only a Commit could still save it, and the replies of the next round report that too.
 	}
 	return !r.isInWriteBurst() && r.isPostponed(r.startedAt+r.group.Plan.FollowUpDelay)
 }

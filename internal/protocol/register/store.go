@@ -74,6 +74,8 @@ func (s *Store) addTarget() {
 	s.target.requested.highestRound = s.options.HighestRound
 	s.target.requested.isReplaced = s.options.IsReplaced
 	s.startAckWindow()
+	s.target.requested.isNew = s.options.IsNew
+	s.options.IsNew = false // A Start in another epoch follows the first Stores.
 }
 
 func (s *Store) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) {

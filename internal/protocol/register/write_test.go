@@ -40,6 +40,7 @@ func TestWriteIgnoresInflatedCounters(t *testing.T) {
 	f.answer(wire.KindQuery, makeQueryReply(1), 2, 3, 4, 5)
 	f.checkDone(false)
 	f.answer(wire.KindQuery, makeQueryReply(1), 6)
+	f.tick() // The two other members do not answer.
 	if result := prepare.Result(); !result.IsPromised || result.Counter != 1 {
 		t.Errorf("result is %+v, expected a ballot and counter 1", result)
 	}

@@ -41,4 +41,40 @@ func (r *Replica) reportInspections(p *partition, record wire.RecordID, reply *w
 		// Later inspections have seen the version or a higher commit, so they cannot keep a client from confirming it.
 		reply.MissedByNumber = wire.FirstInspectionNumber + held.inspectionCount
 	}
+	p.omitIrrelevantInspections(record, reply, versions)
+}
+
+// omitIrrelevantInspections lowers reply.MissedByNumber to that of the versions, if all of them are pending and durable.
+// The caller holds p.mutex.
+func (p *partition) omitIrrelevantInspections(record wire.RecordID, reply *wire.Reply, versions []wire.Version) {
+	if len(versions) == 0 {
+		return // The partition's number tells a reader whether its write-back would count.
+	}
+	pending := p.pending[record]
+	var missedByNumber uint64
+	for _, version := range versions {
+		index, isPending := findPending(pending, version)
+		if !isPending || !pending[index].isDurable() {
+			return
+		}
+		missedByNumber = max(missedByNumber, pending[index].getMissedByNumber())
+	}
+	reply.MissedByNumber = min(reply.MissedByNumber, missedByNumber)
+}
+
+// getMissedByNumber returns the number of the last inspection that has missed v, or 0 if that inspection is older
+// than the first Store of v. A vote that began before any server had v cannot drop it (docs/protocol.md, "Inspections").
+func (v *pendingVersion) getMissedByNumber() uint64 {
+	if number := wire.FirstInspectionNumber + v.inspectionCount; number > v.priorInspection {
+		return number
+	}
+	return 0
+}
+
+// getPriorInspectionNumber returns 0 for an inspection of another opening, because a start is an inspection too.
+func (r *Replica) getPriorInspectionNumber(request *wire.Request) uint64 {
+	if request.PriorInspection.OpeningID != r.opening.OpeningID {
+		return 0
+	}
+	return request.PriorInspection.Number
 }

@@ -31,3 +31,41 @@ func TestRepliesNameTheInspectionThatMissedAVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestInspectionBeforeTheFirstStoreDisqualifiesNoHolder(t *testing.T) {
+	for name, test := range map[string]struct {
+		interfere   func(*fixture, write)
+		isInspected bool
+	}{
+		"no later inspection": {func(*fixture, write) {}, false},
+		"later inspection":    {func(f *fixture, w write) { f.sendRead(pki.RoleRepair, w.record) }, true},
+		"restart":             {func(f *fixture, _ write) { f.restartWithFloors() }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, w := startBallotFixture(t), newBallotWrite(0, 1)
+			w.version.RecordBallot.Term += 10 // above the floor of a restart
+			read := wire.Request{Kind: wire.KindRead, Record: w.record, AsksInspections: true}
+			prior := f.call(read).LatestInspection // The agent's own Read is that inspection.
+			test.interfere(f, w)
+			f.send(pki.RoleClient, wire.Request{Kind: wire.KindStore, Record: w.record, Version: w.version, Value: w.value, PriorInspection: prior})
+			requireNoError(t, f.Sync(f.now))
+			f.sendRead(pki.RoleRepair, w.record) // This one sees the version.
+			fetch := wire.Request{Kind: wire.KindFetch, Record: w.record, Versions: []wire.Version{w.version}, AsksInspections: true}
+			for _, request := range []wire.Request{read, fetch} {
+				reply := f.send(pki.RoleClient, request).reply
+				requireEqual(t, "number of listed versions", len(reply.Versions), 1)
+				requireEqual(t, "IsInspectedAfter of a "+request.Kind.String(), reply.IsInspectedAfter(wire.Inspection{}), test.isInspected)
+			}
+		})
+	}
+}
+
+func TestPageNamesTheInspectionThatMissedAnyOfItsVersions(t *testing.T) {
+	f, lower, higher := startBallotFixture(t), newBallotWrite(0, 1), newBallotWrite(0, 2)
+	read := wire.Request{Kind: wire.KindRead, Record: lower.record, AsksInspections: true}
+	prior := f.call(read).LatestInspection
+	f.store(lower)
+	f.send(pki.RoleClient, wire.Request{Kind: wire.KindStore, Record: higher.record, Version: higher.version, Value: higher.value, PriorInspection: prior})
+	requireNoError(t, f.Sync(f.now))
+	requireEqual(t, "MissedByNumber", f.send(pki.RoleClient, read).reply.MissedByNumber, prior.Number)
+}

@@ -17,6 +17,7 @@ var (
 		{Kind: KindQuery, Minimum: exclusiveBallot, ValueChoice: ValueHighest, TableChoice: TableSmall},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, Cursor: MaxVersion, TicketID: 7, MinTurn: time.Millisecond},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), Table: []byte("table"), HighestRound: 301},
+		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), PriorInspection: Inspection{OpeningID: 7, Number: 300}},
 		{Kind: KindStore, Version: low, IsReplaced: true},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, IsWriteBack: true},
 		{Kind: KindInstall, Version: editedVersion, Table: []byte("table"), IsRecovery: true},

@@ -18,6 +18,7 @@ const (
 	fieldMinTurn
 	fieldPreparesWriteBack
 	fieldKnownGroups
+	fieldPriorInspection
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -48,6 +49,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.MinTurn.Microseconds() > 0, fieldMinTurn)
 	fields.addIf(r.Kind == KindPrepare && r.IsWriteBack, fieldPreparesWriteBack)
 	fields.addIf(len(r.KnownGroups) > 0, fieldKnownGroups)
+	fields.addIf(r.PriorInspection != Inspection{}, fieldPriorInspection)
 	return fields
 }
 
@@ -105,6 +107,10 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		for index := range r.KnownGroups {
 			c.codeUint64(&r.KnownGroups[index])
 		}
+	}
+	if fields.contains(fieldPriorInspection) {
+		c.codeUint64(&r.PriorInspection.OpeningID)
+		c.codeVarint(&r.PriorInspection.Number)
 	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
