@@ -47,11 +47,12 @@ var errNoDialToken = errors.New("the client's dials to other servers have not fi
 
 // dialer opens every connection of a Client.
 type dialer struct {
-	budgets       [dialReasonCount]*rpc.Budget
-	queues        [dialReasonCount][]*route // by wantedDial, each in the order of uselessDialAt
-	slowDialTime  time.Duration             // see slowDialMargin
-	nextDepositAt time.Duration             // see checkReachabilityLocked
-	checkDialedAt time.Duration             // see dialInOutageLocked
+	budgets         [dialReasonCount]*rpc.Budget
+	queues          [dialReasonCount][]*route // by wantedDial, each in the order of uselessDialAt
+	slowDialTime    time.Duration             // see slowDialMargin
+	nextDepositAt   time.Duration             // see checkReachabilityLocked
+	checkDialedAt   time.Duration             // see dialInOutageLocked
+	renewalDialedAt time.Duration             // of the last background dial
 	// isReplacementInterrupted means that the last dial for a rejected cookie ended before the server had seen the client's certificate.
 	isReplacementInterrupted bool
 }
@@ -177,8 +178,11 @@ func (r *route) holdsOnlyLookups() bool {
 }
 
 func (r *route) dialLocked(now time.Duration, reason dialReason) {
-	if reason == dialCheck {
+	switch reason {
+	case dialCheck:
 		r.client.dialer.checkDialedAt = now
+	case dialBackground:
+		r.client.dialer.renewalDialedAt = now
 	}
 	s := &connection{Receiver: r.receiver, route: r, reason: reason, dialedAt: now, closed: make(chan struct{})}
 	s.Connection = r.client.environment.Dial(r.server, s)

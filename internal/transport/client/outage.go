@@ -20,7 +20,11 @@ func (c *Client) hasRecentContactLocked(now time.Duration) bool {
 // dialInOutageLocked follows a check that the budget has not admitted. It dials at most n-q+2 times a minute.
 func (c *Client) dialInOutageLocked(now time.Duration) {
 	interval := time.Minute / time.Duration(c.Thresholds.GroupSize-c.Thresholds.WriteQuorum+2)
-	if checkedAt := c.dialer.checkDialedAt; checkedAt != 0 && now-checkedAt < interval {
+	checkedAt := c.dialer.checkDialedAt
+	if c.dialer.renewalDialedAt > c.contactAt { // A renewal that has reached no server was a check too.
+		checkedAt = max(checkedAt, c.dialer.renewalDialedAt)
+	}
+	if checkedAt != 0 && now-checkedAt < interval {
 		return
 	}
 	if candidates := c.listStalledRoutesLocked(now); len(candidates) > 0 {
