@@ -73,7 +73,11 @@ func TestWritersWithOneFrozenClockGetDistinctVersions(t *testing.T) {
 		versions = append(versions, s.waitForResult(write))
 	}
 	slices.SortFunc(versions, wire.Version.Compare)
-	s.require(versions[0].Counter == versions[1].Counter, "no two writers got the same counter")
+	counters := map[uint64]bool{}
+	for _, version := range versions {
+		counters[version.Counter] = true
+	}
+	s.require(len(counters) <= writerCount/10, "the writers got %d different counters, expected them to share a few", len(counters))
 	s.require(len(slices.Compact(versions)) == writerCount, "two writers got the same version")
 	s.requireRead(versions[writerCount-1])
 }
