@@ -42,7 +42,7 @@ func TestInspectionBeforeTheFirstStoreDisqualifiesNoHolder(t *testing.T) {
 		"restart":             {func(f *fixture, _ write) { f.restartWithFloors() }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, w := startBallotFixture(t), newBallotWrite(0, 1)
+			f, w := startBallotFixture(t), newBallotWrite(1)
 			w.version.RecordBallot.Term += 10 // above the floor of a restart
 			read := wire.Request{Kind: wire.KindRead, Record: w.record, AsksInspections: true}
 			prior := f.call(read).LatestInspection // The agent's own Read is that inspection.
@@ -61,7 +61,7 @@ func TestInspectionBeforeTheFirstStoreDisqualifiesNoHolder(t *testing.T) {
 }
 
 func TestPageNamesTheInspectionThatMissedAnyOfItsVersions(t *testing.T) {
-	f, lower, higher := startBallotFixture(t), newBallotWrite(0, 1), newBallotWrite(0, 2)
+	f, lower, higher := startBallotFixture(t), newBallotWrite(1), newBallotWrite(2)
 	read := wire.Request{Kind: wire.KindRead, Record: lower.record, AsksInspections: true}
 	prior := f.call(read).LatestInspection
 	f.store(lower)
