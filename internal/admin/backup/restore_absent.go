@@ -10,13 +10,16 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// restoreValue is recordRestorer.restoreRecord. While the cluster's records turn out to be absent, it skips their
+// readInterval makes one of this many records be read in any case, because only reads show a congested link.
+const readInterval = 16
+
+// restoreValue is recordRestorer.restoreRecord. While the cluster's records turn out to be absent, it skips most
 // reads: the write's own Prepare shows whether a record has a version. See journal/restore-speed.md.
 func (s *stateRestorer) restoreValue(ctx context.Context, record bulk.Record, overwrite bool) (Difference, error) {
 	if bulk.IsStateKey(record.Key) { // the guard may change its value
 		return s.restorer.restoreRecord(ctx, record, overwrite)
 	}
-	if s.wasAbsent.Load() && !s.options.IsDryRun {
+	if !s.options.IsDryRun && s.wasAbsent.Load() && s.recordCount.Add(1)%readInterval != 0 {
 		isCreated, err := s.restorer.createRecord(ctx, record, overwrite)
 		if isCreated || err != nil {
 			difference := Difference{Key: record.Key, Reason: ReasonAbsent, IsReplaced: true}

@@ -22,8 +22,9 @@ type stateRestorer struct {
 	scan      deletionScan
 	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
 	deletionsErr error
-	restoreID    restoreID   // zero without a part
-	wasAbsent    atomic.Bool // the cluster lacked the record that was last compared
+	restoreID    restoreID    // zero without a part
+	wasAbsent    atomic.Bool  // the cluster lacked the record that was last compared
+	recordCount  atomic.Int64 // for readInterval
 }
 
 func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {

@@ -63,11 +63,11 @@ func (s StorePool) Replace(ctx context.Context, base wire.Version, plaintext env
 	return s.selectStore(ctx).Replace(ctx, base, plaintext)
 }
 
-// RestoreValue implements RecordStore. A write with a Guard follows no read, so its Prepare adapts the window.
+// RestoreValue implements RecordStore. A write with a Guard follows no read, so its Prepare lets the window grow.
 func (s StorePool) RestoreValue(ctx context.Context, base wire.Version, restored records.RestoredValue) (wire.Version, error) {
 	if guard, startedAt := restored.Guard, time.Now(); guard != nil {
 		restored.Guard = func() error {
-			recordReadLatency(ctx, startedAt)
+			recordPrepareLatency(ctx, startedAt)
 			return guard()
 		}
 	}

@@ -48,16 +48,27 @@ func getWindowSize(ctx context.Context) int {
 
 // recordReadLatency passes the duration of a read to the window of ctx, if it has one.
 func recordReadLatency(ctx context.Context, startedAt time.Time) {
-	w, hasWindow := ctx.Value(windowKey{}).(*taskWindow)
-	if !hasWindow {
-		return
+	if w, hasWindow := ctx.Value(windowKey{}).(*taskWindow); hasWindow {
+		w.addSample(startedAt, true)
 	}
+}
+
+// recordPrepareLatency is recordReadLatency for a Prepare, which never shrinks the window.
+// It needs q replies, so it is also slow when a few servers are, on a link that is not congested.
+func recordPrepareLatency(ctx context.Context, startedAt time.Time) {
+	if w, hasWindow := ctx.Value(windowKey{}).(*taskWindow); hasWindow {
+		w.addSample(startedAt, false)
+	}
+}
+
+func (w *taskWindow) addSample(startedAt time.Time, mayShrink bool) {
 	latency := time.Since(startedAt)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.minLatency = min(w.minLatency, latency)
 	switch now, maxLatency := time.Now(), 2*w.minLatency+maxQueueDelay; {
 	case startedAt.Before(w.shrunkAt): // the read ran in a larger window
+	case latency > maxLatency && !mayShrink:
 	case latency > maxLatency:
 		w.size, w.shrunkAt, w.resizedAt = max(w.size/2, minWindowSize), now, now
 	case 2*w.taskCount < w.size: // an unused window proves nothing
