@@ -172,6 +172,7 @@ var modelRefusalPattern = regexp.MustCompile(
 
 func (m *bindingModel) runImportCommand(source *bindingSource, action string, next testImport) bool {
 	next.Concurrency = 1
+	next.ReviewedChartIDs = modelChartIDs
 	return m.runCommand(source, action, func() (ImportResult, error) {
 		result, conflicts, err := m.runImport(m.t.Context(), next)
 		m.t.Log(conflicts)

@@ -20,6 +20,9 @@ const (
 	clientNote     = "allergic to penicillin"
 )
 
+// modelChartIDs has every chart of the models. Their operators declare all reviewed, so that no move is refused for that.
+var modelChartIDs = []string{"0", "1", "2", "3"}
+
 func isGap(conflict merge.Conflict) bool {
 	return conflict.Reason == merge.ReasonOutOfDate && conflict.Digests == ""
 }

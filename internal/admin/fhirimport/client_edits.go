@@ -30,7 +30,7 @@ func (s *bindingStage) addReassignedCharts(chartIDs ...string) {
 	}
 }
 
-// findEditedLists returns the sorted keys of the lists that clients have written in the reassigned charts, apart
+// findEditedLists returns the sorted keys of the lists that clients or KeepStored have edited in the reassigned charts, apart
 // from the charts in ImportOptions.ReviewedChartIDs. Package identity judges the Patient lists.
 func (s *bindingStage) findEditedLists(ctx context.Context) (editedKeys []string, err error) {
 	var mutex sync.Mutex
@@ -78,8 +78,8 @@ func checkEditedLists(editedKeys []string) error {
 	for _, key := range namedKeys {
 		chartIDs = append(chartIDs, chart.ParsePatientID(key))
 	}
-	return fmt.Errorf("clients have edited %d lists of charts that this command takes from a patient or gives to "+
-		"another one, so no list was written: %s; import cannot move those edits, so have a clinician put each "+
-		"into its person's chart, and then pass --reviewed-chart %s",
+	return fmt.Errorf("clients or resolutions have edited %d lists of charts that this command takes from a patient "+
+		"or gives to another one, so no list was written: %s; import cannot move those edits, so have a clinician "+
+		"put each into its person's chart, and then pass --reviewed-chart %s",
 		len(editedKeys), strings.Join(namedKeys, ", "), strings.Join(slices.Compact(chartIDs), ","))
 }

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
-	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
@@ -27,9 +26,6 @@ const (
 	requestType        = "MedicationRequest"
 	patientType        = "Patient"
 )
-
-// operatorChartIDs has every chart, because the model's operator leaves the clients' entries where they are.
-var operatorChartIDs = []string{"0", "1", "2", "3"}
 
 type operatorResource struct {
 	patient, day int
@@ -218,7 +214,7 @@ func (m *operatorModel) runCommand(action string, command func() (ImportResult, 
 // importFiles allows the given reasons, and both-changed for an edited entry that the source has changed.
 func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []merge.Conflict {
 	next.Concurrency = 1
-	next.ReviewedChartIDs = operatorChartIDs
+	next.ReviewedChartIDs = modelChartIDs
 	action := fmt.Sprintf("import at %s, complete %t, %d resolutions", next.ExportedAt.Format("Jan 2"), next.input.IsComplete, len(next.Resolutions))
 	conflicts := m.runCommand(action, func() (ImportResult, error) {
 		result, _, err := m.runImport(m.t.Context(), next)
@@ -286,8 +282,7 @@ func (m *operatorModel) importDay() {
 func (m *operatorModel) undoRuns(previous map[listedCode]int) {
 	var conflicts []merge.Conflict
 	for _, runID := range slices.Backward(m.runIDs) {
-		options := ImportOptions{Options: bulk.Options{Concurrency: 1}, ReviewedChartIDs: operatorChartIDs}
-		conflicts = m.runCommand("undo", func() (ImportResult, error) { return m.Undo(m.t.Context(), runID, "", options) })
+		conflicts = m.runCommand("undo", func() (ImportResult, error) { return m.undoRun(runID) })
 	}
 	if m.checkEntries(previous); len(conflicts) > 0 {
 		m.t.Fatalf("the undo left the conflicts %v, expected none", conflicts)
