@@ -73,7 +73,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row verdict.SummaryRow,
 	case own.State != wire.StateActive && fallbackRule.IsEnough(equal):
 		// Waiting for the fallback is cheaper than a scan, in which active liars would cause a read of every record.
 	case rule.IsEnough(replied):
-		pager := p.NewPager(p.ClusterMap, partition, &p.Target)
+		pager := p.NewTargetPager(partition)
 		rule.IsCatchUp = true
 		rule.FollowsRecovery = p.ClusterMap.Recovery.RecoveredEpoch != 0
 		pager.Rule = rule

@@ -45,8 +45,9 @@ type Copier struct {
 	// ReportExcluded, if set, receives the target's excluded versions in each page that CopyMissedRecords compares.
 	ReportExcluded func([]verdict.ExcludedVersions)
 
-	window  *copyWindow
-	sources sourceSelector
+	listings listingLoad
+	window   *copyWindow
+	sources  sourceSelector
 }
 
 // ValueBudget estimates how many values fit in maxValueBytes. It assumes the largest size until it has seen smaller values.
@@ -84,7 +85,7 @@ func (r *Replicator) NewCopier(clusterMap *cluster.Map, target cluster.Server) *
 	getShare := func(limit int) int { return limit / max(1, r.targetCount-clusterMap.Faults) / max(1, load.copierCount) }
 	c := &Copier{Replicator: r, ClusterMap: clusterMap, Target: target, AgentShare: 1}
 	c.ScanSlots = task.NewVariableSemaphore(r.env, func() int {
-		return min(c.scaleLimit(maxScanCount), getShare(maxScanCount))
+		return min(c.scaleLimit(c.listings.getScanLimit()), getShare(maxScanCount))
 	})
 	c.CopySlots = task.NewVariableSemaphore(r.env, func() int {
 		return min(c.scaleLimit(MaxCopyCountPerTarget), getShare(load.values.GetCopyLimit()))
@@ -93,8 +94,16 @@ func (r *Replicator) NewCopier(clusterMap *cluster.Map, target cluster.Server) *
 		// The batches of all agents together stay below the target's limit on unsynced Stores, which clients share.
 		return min(maxWindowBytes, int(maxValueBytes*c.AgentShare), getShare(maxValueBytes))
 	})
+	c.listings.meanCount = float64(r.PageSize)
 	c.sources.costs = map[string]time.Duration{}
 	return c
+}
+
+// NewTargetPager returns a Pager that compares partition with the copier's target.
+func (c *Copier) NewTargetPager(partition uint32) *Pager {
+	pager := c.NewPager(c.ClusterMap, partition, &c.Target)
+	pager.load = &c.listings
+	return pager
 }
 
 // scaleLimit lowers a single agent's limit for one target, so that all agents together stay near maxAgentSpeedup times it.
@@ -156,7 +165,7 @@ func (c *Copier) FetchFromGroup(record wire.RecordID, version wire.Version) (rem
 // CopyMissedRecords is CopyDifferences for the records of partition that more than b sources have and the target lacks.
 // It never activates the target, so it need not wait for CatchUpDelay.
 func (c *Copier) CopyMissedRecords(partition uint32, steps CopySteps) error {
-	pager := c.NewPager(c.ClusterMap, partition, &c.Target)
+	pager := c.NewTargetPager(partition)
 	if pager.Target < pager.Rule.GroupSize {
 		pager.selectDisputedRecords()
 	}

@@ -48,7 +48,8 @@ type Pager struct {
 	// ComparesSketches makes a catch-up list only the records that sketches do not prove current.
 	ComparesSketches bool
 	selection        wire.Selection
-	Shared           *SharedScan // nil outside a catch-up
+	Shared           *SharedScan  // nil outside a catch-up
+	load             *listingLoad // nil without a Copier
 
 	Cursor             wire.RecordID
 	IsFinished         bool
@@ -73,15 +74,18 @@ func (r *Replicator) NewPager(clusterMap *cluster.Map, partition uint32, target 
 
 // ReadPage compares the next range of records and advances the cursor past it.
 func (s *Pager) ReadPage() (*verdict.Comparison, error) {
-	listings, hasAllReplies := s.collectListings()
-	if s.Target != verdict.NoMember && listings[s.Target] == nil {
+	round := s.collectListings()
+	if round.lacksTarget() {
 		return nil, fmt.Errorf("list partition %d on server %s: %w", s.Partition, s.Servers[s.Target].ID, ErrTargetFailed)
 	}
-	page := verdict.CompareListings(listings, s.Target, s.Rule)
+	page := round.compare(s.Rule)
 	if page == nil {
 		return nil, fmt.Errorf("list partition %d: %w", s.Partition, ErrTooFewSources)
 	}
-	page.HasAllReplies = hasAllReplies
+	page.HasAllReplies = round.replyCount == len(s.Servers)
+	if s.load != nil {
+		s.load.addSample(page.RecordCount)
+	}
 	if !page.MakesProgress() {
 		if s.unvouchedPageCount++; s.unvouchedPageCount > maxUnvouchedPageCount {
 			return nil, fmt.Errorf("list partition %d: %d pages had no record that %d members list: %w",
@@ -92,43 +96,66 @@ func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 	return page, nil
 }
 
-// collectListings returns one page from each server, or nil where none arrived in time.
-func (s *Pager) collectListings() (listings []*wire.Reply, hasAllReplies bool) {
-	listings, request := make([]*wire.Reply, len(s.Servers)), NewListRequest(s.clusterMap, s.Partition, s.Cursor, s.PageSize)
-	request.Control.Selection = s.selection
-	hasTargetFailed, replyCount := false, 0
-	compare := func(rule verdict.SourceRule) *verdict.Comparison {
-		if s.Target != verdict.NoMember && listings[s.Target] == nil {
-			return nil
-		}
-		return verdict.CompareListings(listings, s.Target, rule)
+// listingRound is one page from each server.
+type listingRound struct {
+	listings   []*wire.Reply // nil where no valid page has arrived
+	target     int
+	replyCount int // failures included
+
+	// The last comparison is reused, because it costs more than decoding the listings.
+	compared     *verdict.Comparison
+	comparedRule verdict.SourceRule
+}
+
+func (r *listingRound) lacksTarget() bool {
+	return r.target != verdict.NoMember && r.listings[r.target] == nil
+}
+
+// compare returns nil if the target or too many sources have sent no page.
+func (r *listingRound) compare(rule verdict.SourceRule) *verdict.Comparison {
+	if !r.lacksTarget() && (r.compared == nil || rule != r.comparedRule) {
+		r.compared, r.comparedRule = verdict.CompareListings(r.listings, r.target, rule), rule
 	}
+	return r.compared
+}
+
+// collectListings requests the next page from each server, and waits while further pages may save work.
+func (s *Pager) collectListings() *listingRound {
+	round := &listingRound{listings: make([]*wire.Reply, len(s.Servers)), target: s.Target}
+	request := NewListRequest(s.clusterMap, s.Partition, s.Cursor, s.PageSize)
+	request.Control.Selection = s.selection
+	hasTargetFailed := false
+	activeRule := s.Rule
+	activeRule.AllowsRecovering = false
 	s.replicator.RunFanOut(remote.FanOut{
 		Servers:    s.Servers,
 		Shared:     s.Shared.getPageCalls(s.Cursor, s.selection),
 		GetRequest: func(int) *wire.Request { return new(*request) },
 		HandleReply: func(index int, reply *wire.Reply) {
-			replyCount++
+			round.replyCount++
 			if reply != nil && IsValidPage(s.clusterMap, request, reply.Control) {
-				listings[index] = reply
+				round.listings[index], round.compared = reply, nil
 			} else if index == s.Target {
 				hasTargetFailed = true
 			}
 		},
 		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
 		IsComplete: func() bool {
-			page := compare(verdict.SourceRule{Thresholds: s.Rule.Thresholds, IsCatchUp: s.Rule.IsCatchUp})
+			if hasTargetFailed || s.AwaitsAll {
+				return hasTargetFailed
+			}
+			page := round.compare(activeRule)
 			isDecided := page != nil && page.IsFull && page.OpenCount == 0
 			// Further listings may spare a target the reads that lying ones would cause.
-			return hasTargetFailed || (!s.AwaitsAll && isDecided && (!page.NeedsVotes || s.Target == verdict.NoMember))
+			return isDecided && (!page.NeedsVotes || s.Target == verdict.NoMember)
 		},
 		IsSufficient: func() bool {
-			page := compare(s.Rule)
+			page := round.compare(s.Rule)
 			return page != nil && page.MakesProgress() && page.OpenCount <= maxOpenCount
 		},
 		GracePeriod: s.GracePeriod,
 	})
-	return listings, replyCount == len(s.Servers)
+	return round
 }
 
 // NewListRequest returns a request for at most limit records of partition, from cursor.

@@ -18,6 +18,7 @@ var LastRecordID = wire.RecordID(bytes.Repeat([]byte{0xff}, len(wire.RecordID{})
 type Comparison struct {
 	End               wire.RecordID // the last record ID that the comparison covers
 	TargetState       wire.State    // of the partition
+	RecordCount       int           // those that any server lists
 	activeSourceCount int
 	Differences       []Difference       // records for which too few sources agree with the target
 	Missed            []Difference       // records of which more than b sources have a version that the target lacks
@@ -67,6 +68,7 @@ func CompareListings(listings []*wire.Reply, target int, rule SourceRule) *Compa
 		}
 	}
 	for record, entries := range IterateRecords(listings, page.End) {
+		page.RecordCount++
 		page.compareRecord(record, listings, entries, target, rule)
 	}
 	return page
@@ -164,10 +166,7 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		if found.Unconfirmed.IsZero() {
 			found.Stable = findStableCopy(record, targetEntry, listings, entries, rule)
 		}
-		found.Vouched = slices.DeleteFunc(FindVouchedVersions(selectCompleteEntries(listings, entries[:rule.GroupSize]), rule.Vouch), func(version wire.Version) bool {
-			return HoldsVersion(targetEntry.Committed, targetEntry.Pending, version) ||
-				IsOvertakenByEdit(record, version, listings[:rule.GroupSize], entries, rule.Thresholds)
-		})
+		found.Vouched = findLackedVersions(found, targetEntry, listings[:rule.GroupSize], entries, rule)
 	}
 	if versions := findExcludedVersions(targetEntry, listings[:rule.GroupSize], entries, rule.Exclusion); len(versions) > 0 {
 		c.Excluded = append(c.Excluded, ExcludedVersions{record, versions})
@@ -182,14 +181,28 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 			readRule := SourceRule{Thresholds: rule.Thresholds, AllowsRecovering: allowsRecovering}
 			return IsUndecidable(record, listings[:rule.GroupSize], entries[:rule.GroupSize], readRule)
 		}
-		found.IsUndecidable = rule.IsCatchUp && isUndecidableWith(true)
-		found.needsRecoveringSources = rule.AllowsRecovering && isUndecidableWith(false)
+		if found.Stable.Version == nil { // Otherwise enough sources exclude every higher version.
+			found.IsUndecidable = rule.IsCatchUp && isUndecidableWith(true)
+			found.needsRecoveringSources = rule.AllowsRecovering && isUndecidableWith(false)
+		}
 		if c.Differences = append(c.Differences, found); !isMissed || found.IsUndecidable {
 			c.OpenCount++
 		}
 	case c.TargetState == wire.StateActive && targetState != wire.StateActive:
 		c.Decided = append(c.Decided, record)
 	}
+}
+
+// findLackedVersions returns found.Vouched. No version above a stable copy is needed, and the copy supersedes the lower ones.
+func findLackedVersions(found Difference, target *wire.ListEntry, listings []*wire.Reply, entries []*wire.ListEntry, rule SourceRule) []wire.Version {
+	if found.Stable.Version != nil {
+		return []wire.Version{*found.Stable.Version}
+	}
+	vouched := FindVouchedVersions(selectCompleteEntries(listings, entries[:rule.GroupSize]), rule.Vouch)
+	return slices.DeleteFunc(vouched, func(version wire.Version) bool {
+		return HoldsVersion(target.Committed, target.Pending, version) ||
+			IsOvertakenByEdit(found.Record, version, listings, entries, rule.Thresholds)
+	})
 }
 
 // countSources counts the sources whose listings reach record, by whether target covers them.
