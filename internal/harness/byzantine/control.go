@@ -38,6 +38,10 @@ func (e *exchange) alterControlReply(reply *wire.Reply) {
 		case wire.KindSketch:
 			reply.State, control.Sketch = wire.StateActive, e.alterSketch(*control.Sketch)
 		case wire.KindList:
+			if e.request.AsksListDigest {
+				control.ListDigest = e.alterListDigest(control.ListDigest)
+				break
+			}
 			control.Entries = e.alterEntries(control.Entries)
 			control.More = control.More && len(control.Entries) > 0
 		}
@@ -97,6 +101,15 @@ func (e *exchange) alterSketch(altered wire.Sketch) *wire.Sketch {
 		altered = wire.Sketch{Cells: make([]wire.SketchCell, len(altered.Cells))}
 	}
 	return &altered
+}
+
+func (e *exchange) alterListDigest(digest wire.ListDigest) wire.ListDigest {
+	switch e.behavior {
+	case Forge, Inflate, FalseCommit, WrongRecord, NotFound:
+		return deriveBytes(e.salt, 0, digest[:])
+	default:
+		return digest
+	}
 }
 
 func (e *exchange) alterEntries(entries []wire.ListEntry) []wire.ListEntry {

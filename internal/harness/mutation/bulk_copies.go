@@ -4,6 +4,7 @@ package mutation
 func init() {
 	const stableFile, verdictPackage = "internal/repair/verdict/stable.go", "./internal/repair/verdict"
 	const batchFile, serverFile = "internal/repair/scan/batch.go", "internal/protocol/replica/batch.go"
+	const digestFile = "internal/repair/scan/listing_digests.go"
 	mutations := []Mutation{
 		{
 			Name: "bulk-copy-trusts-b-members", File: stableFile, Test: "TestRefillInstallsNoVersionThatOnlyLiarsList",
@@ -54,6 +55,18 @@ func init() {
 		{
 			Name: "bulk-copy-settles-for-lying-listings", File: "internal/repair/verdict/comparison.go", Test: "TestLyingSourcesForceNoReadsInARefill",
 			Old: "c.NeedsVotes || found.Stable.Version == nil", New: "false", BreaksProgress: true,
+		},
+		{
+			Name: "listing-digest-is-ignored", File: digestFile, Test: "TestLyingSourcesForceNoReadsInARefill",
+			Old: "reply.Control.ListDigest == d.digest", New: "d.digest != (wire.ListDigest{})",
+		},
+		{
+			Name: "listing-waits-for-a-silent-lister", File: digestFile, Test: "TestLyingSourcesForceNoReadsInARefill",
+			Old: "sentAt+min(listers.getHedgeDelay(), remote.CallTimeout)", New: "sentAt+remote.CallTimeout", BreaksProgress: true,
+		},
+		{
+			Name: "listing-forgets-lying-listers", File: digestFile, Test: "TestRefillListsEachRecordAboutOnce",
+			Old: "d.mismatchCount == d.pager.Rule.Vouch", New: "false", BreaksProgress: true,
 		},
 		{
 			Name: "bulk-copy-has-no-slow-start", File: "internal/repair/scan/window.go", Test: "TestBatchesFitASlowLink",

@@ -102,6 +102,11 @@ func TestLyingSourcesForceNoReadsInARefill(t *testing.T) {
 			return true
 		}},
 		"forged listings": {wire.KindList, alterEntries(func(e *wire.ListEntry) { e.Committed.Counter++ })},
+		"no listings":     {wire.KindList, func(reply *wire.Reply) bool { return len(reply.Control.Entries) == 0 }},
+		"forged digests": {wire.KindList, func(reply *wire.Reply) bool {
+			reply.Control.ListDigest[0]++
+			return true
+		}},
 		"empty listings": {wire.KindList, func(reply *wire.Reply) bool {
 			reply.Control.Entries, reply.Control.More = nil, false
 			return true
@@ -124,6 +129,33 @@ func TestLyingSourcesForceNoReadsInARefill(t *testing.T) {
 			// Each liar may also fail once for each request that is in flight to another member.
 			downloadCount, batchCount := s.requestCounts[wire.KindFetchBatch], s.requestCounts[wire.KindInstallBatch]
 			s.require(downloadCount <= batchCount*3/2, "%d batches took %d downloads", batchCount, downloadCount)
+		})
+	}
+}
+
+func TestRefillListsEachRecordAboutOnce(t *testing.T) {
+	const recordCount = 4096
+	for name, test := range map[string]struct {
+		alter    func(*wire.ListEntry)
+		maxCount int
+	}{
+		"without liars": {func(*wire.ListEntry) {}, recordCount * 7 / 4}, // Every member lists the first page.
+		// So it does after a liar, which is then no longer selected.
+		"with liars": {func(e *wire.ListEntry) { e.Committed.Counter++ }, recordCount * 11 / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBulkScript(t)
+			s.installRecords(recordCount, s.servers[:10])
+			entryCount := 0
+			s.addRule(dropMessage, func(m message) bool {
+				if m.reply != nil && m.reply.Kind == wire.KindList {
+					entryCount += len(m.reply.Control.Entries)
+				}
+				return false
+			})
+			s.alterReplies(wire.KindList, alterEntries(test.alter))
+			s.measureRefill()
+			s.require(entryCount <= test.maxCount, "the listings had %d entries, expected at most %d", entryCount, test.maxCount)
 		})
 	}
 }

@@ -14,6 +14,13 @@ func TestRoundTripOfBatches(t *testing.T) {
 	}, AppendReply, DecodeReply)
 }
 
+func TestRoundTripOfListDigests(t *testing.T) {
+	request := Request{Kind: KindList, AsksListDigest: true, Control: &ControlRequest{Partitions: []uint32{1}, Limit: 5}}
+	checkRoundTrip(t, []Request{request}, AppendRequest, DecodeRequest)
+	reply := Reply{Kind: KindList, Control: &ControlReply{BootID: 1, More: true, ListDigest: ComputeListDigest(nil)}}
+	checkRoundTrip(t, []Reply{reply}, AppendReply, DecodeReply)
+}
+
 func TestDecodedBatchOutlivesItsFrame(t *testing.T) {
 	frame := AppendReply(nil, &Reply{Kind: KindFetchBatch, Batch: &Batch{Payloads: []Payload{{Value: []byte("value")}}}})
 	var reply Reply

@@ -19,6 +19,7 @@ const (
 	fieldPreparesWriteBack
 	fieldKnownGroups
 	fieldPriorInspection
+	fieldAsksListDigest
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -29,6 +30,7 @@ const (
 	fieldHasPage
 	fieldTicket
 	fieldNeedsAdmission
+	fieldListDigest
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -50,6 +52,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.Kind == KindPrepare && r.IsWriteBack, fieldPreparesWriteBack)
 	fields.addIf(len(r.KnownGroups) > 0, fieldKnownGroups)
 	fields.addIf(r.PriorInspection != Inspection{}, fieldPriorInspection)
+	fields.addIf(r.AsksListDigest, fieldAsksListDigest)
 	return fields
 }
 
@@ -63,6 +66,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.HasPage, fieldHasPage)
 	fields.addIf(r.Ticket != nil, fieldTicket)
 	fields.addIf(r.NeedsAdmission, fieldNeedsAdmission)
+	fields.addIf(r.Kind == KindList && r.Control != nil && r.Control.ListDigest != ListDigest{}, fieldListDigest)
 	return fields
 }
 
@@ -114,6 +118,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
+		r.AsksListDigest = fields.contains(fieldAsksListDigest)
 		r.IsReplaced = fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
@@ -132,6 +137,9 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	}
 	if fields.contains(fieldTicket) {
 		c.codeTicketReply(getControl(c, &r.Ticket))
+	}
+	if fields.contains(fieldListDigest) {
+		c.codeArray(getControl(c, &r.Control).ListDigest[:])
 	}
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)

@@ -83,6 +83,11 @@ func (p *peer) getTimeout(request *wire.Request) time.Duration {
 	return CallTimeout
 }
 
+// IsSilent reports whether server has left requests unanswered for SilenceTimeout.
+func (c *Caller) IsSilent(server cluster.Server) bool {
+	return c.isSilent(c.getPeer(server.ID), c.env.Now())
+}
+
 func (c *Caller) isSilent(p *peer, now time.Duration) bool {
 	return p.isWaiting && now-p.waitingSince >= max(SilenceTimeout, 2*c.minRoundTrip)
 }
@@ -179,6 +184,8 @@ func (c *Caller) SendCommand(server cluster.Server, command wire.Command) {
 type FanOut struct {
 	Servers []cluster.Server
 	Shared  SharedCalls // may be nil
+	// Send, if set, replaces Caller.Send for the request to Servers[index]. Shared then has no effect.
+	Send func(index int, request *wire.Request, done func(*wire.Reply, error))
 	// GetRequest returns the request for Servers[index], or nil to skip that server.
 	GetRequest func(index int) *wire.Request
 	// HandleReply receives each reply that arrives before RunFanOut returns. On failure reply is nil.
@@ -203,14 +210,19 @@ func (c *Caller) RunFanOut(f FanOut) {
 		}
 		isOutstanding[index] = true
 		outstandingCount++
-		c.startCall(f.Shared, server, request, func() bool { return !hasReturned }, func(reply *wire.Reply, _ error) {
+		done := func(reply *wire.Reply, _ error) {
 			if !hasReturned {
 				isOutstanding[index] = false
 				outstandingCount--
 				f.HandleReply(index, reply)
 				signal.Notify()
 			}
-		})
+		}
+		if f.Send != nil {
+			f.Send(index, request, done)
+		} else {
+			c.startCall(f.Shared, server, request, func() bool { return !hasReturned }, done)
+		}
 	}
 	deadline := task.NoDeadline
 	for outstandingCount > 0 && env.Err() == nil && env.Now() < deadline && (f.IsComplete == nil || !f.IsComplete()) {

@@ -95,7 +95,6 @@ func (r *Replicator) NewCopier(clusterMap *cluster.Map, target cluster.Server) *
 		return min(maxWindowBytes, int(maxValueBytes*c.AgentShare), getShare(maxValueBytes))
 	})
 	c.listings.meanCount = float64(r.PageSize)
-	c.sources.costs = map[string]time.Duration{}
 	return c
 }
 

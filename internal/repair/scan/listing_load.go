@@ -7,10 +7,13 @@ const maxListedCount = 1 << 14
 // listingLoad is what the pagers of one Copier share.
 type listingLoad struct {
 	meanCount float64 // a moving average of the records in a page
+	lastCount int
+	listers   sourceSelector // see digestRound
 }
 
 func (l *listingLoad) addSample(recordCount int) {
 	l.meanCount += (float64(recordCount) - l.meanCount) / 8
+	l.lastCount = recordCount
 }
 
 // getScanLimit allows many scans while the pages are short, because each takes several round trips.

@@ -127,7 +127,7 @@ func (s *Pager) collectListings() *listingRound {
 	hasTargetFailed := false
 	activeRule := s.Rule
 	activeRule.AllowsRecovering = false
-	s.replicator.RunFanOut(remote.FanOut{
+	fanOut := remote.FanOut{
 		Servers:    s.Servers,
 		Shared:     s.Shared.getPageCalls(s.Cursor, s.selection),
 		GetRequest: func(int) *wire.Request { return new(*request) },
@@ -154,7 +154,12 @@ func (s *Pager) collectListings() *listingRound {
 			return page != nil && page.MakesProgress() && page.OpenCount <= maxOpenCount
 		},
 		GracePeriod: s.GracePeriod,
-	})
+	}
+	if digests := s.newDigestRound(); digests != nil && fanOut.Shared == nil {
+		fanOut.Send = digests.send
+		defer func() { digests.isFinished = true }()
+	}
+	s.replicator.RunFanOut(fanOut)
 	return round
 }
 

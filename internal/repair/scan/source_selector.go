@@ -26,7 +26,14 @@ func (s *sourceSelector) selectMember(members []cluster.Server, candidates quoru
 	})
 }
 
-func (s *sourceSelector) startRequest(serverID string) { s.costs[serverID] += remote.ValueTimeout }
+func (s *sourceSelector) startRequest(serverID string) { s.addFailure(serverID) }
+
+func (s *sourceSelector) addFailure(serverID string) {
+	if s.costs == nil {
+		s.costs = map[string]time.Duration{}
+	}
+	s.costs[serverID] += remote.ValueTimeout
+}
 
 func (s *sourceSelector) finishRequest(serverID string, duration time.Duration, suppliedFraction float64) {
 	s.costs[serverID] -= time.Duration(suppliedFraction * float64(remote.ValueTimeout-duration))
