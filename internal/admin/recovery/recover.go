@@ -118,6 +118,7 @@ type recovery struct {
 	summary     Summary
 	values      scan.ValueBudget
 	copySlots   *task.Semaphore
+	batches     *scan.BatchCopier      // of the current pass
 	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
 	disputes    [][]wire.RecordID      // likewise; see addDisputes
 	firstMap    *cluster.Map           // from before this run has suspended any partition
@@ -232,6 +233,8 @@ func (r *recovery) restartSurvey() {
 // recoverPartitions is one pass.
 func (r *recovery) recoverPartitions(partitions []uint32) {
 	r.PageSize = cmp.Or(r.options.PageSize, scan.DefaultPageSize)
+	r.batches = r.NewBatchCopier(r.clusterMap)
+	r.batches.IsRecovery = true
 	if len(partitions) > 0 && !r.options.IsDryRun {
 		r.waitForEarlierWrites(partitions)
 	}
@@ -344,13 +347,15 @@ func mergeIDs(ids, addedIDs []string) []string {
 	return slices.Compact(ids)
 }
 
-func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
+func (r *recovery) recoverPartition(group *groupSurvey) error {
 	p := &partitionRecovery{groupSurvey: group, recovery: r}
 	p.earlier, p.isRecovery = &r.firstMap.Recovery, true
-	for cursor, end := r.clusterMap.GetFirstRecordID(group.partition), (wire.RecordID{}); end != verdict.LastRecordID; cursor = scan.GetNextRecordID(end) {
-		if end, err = p.recoverPage(cursor); err != nil {
+	for pager := p.newPager(); !pager.IsFinished; {
+		end, err := p.recoverPage(pager)
+		if err != nil {
 			return err
 		}
+		pager.Advance(end)
 	}
 	return p.addActivations()
 }

@@ -50,9 +50,9 @@ func (p *partitionRecovery) mayBeStale(outcome *recordOutcome) bool {
 	return p.needsVerdict(outcome.inactive) && outcome.verdict == VerdictMayBeStale
 }
 
-// recoverPage recovers the records from cursor to end, which is as far as every server's page reaches.
-func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID, err error) {
-	pages := p.listAllPages(cursor)
+// recoverPage recovers the records from the cursor of pager to end, which is as far as every server's page reaches.
+func (p *partitionRecovery) recoverPage(pager *scan.Pager) (end wire.RecordID, err error) {
+	pages := p.listAllPages(pager)
 	if err := p.checkPages(pages); err != nil {
 		return end, err
 	}
@@ -89,20 +89,15 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 		}
 	}
 	p.outcomes = append(p.outcomes, outcomes...)
-	return end, task.RunEach(p.recovery.copySlots, outcomes, func(outcome *recordOutcome) error {
-		if !p.needsVerdict(outcome.inactive) {
-			return nil
-		}
-		return p.recoverRecord(outcome, getCopies(pages, outcome.record))
-	})
+	return end, p.copyRecords(outcomes, pages)
 }
 
 // listAllPages asks the silent servers again, unless they have already failed a partition.
 // One that is merely restarting must not be named, because an administrator may then give up its copies.
-func (p *partitionRecovery) listAllPages(cursor wire.RecordID) []*wire.Reply {
+func (p *partitionRecovery) listAllPages(pager *scan.Pager) []*wire.Reply {
 	isUnnamed := func(id string) bool { return !slices.Contains(p.recovery.summary.BlockingIDs, id) }
 	for deadline := p.env.Now() + restartTimeout; ; p.admitLateServers() {
-		pages := p.listPages(cursor, p.PageSize, nil)
+		pages := p.collectPages(pager, nil)
 		if !slices.ContainsFunc(p.findSilentIDs(pages), isUnnamed) || p.env.Now() >= deadline || p.env.Err() != nil || p.env.Store().Map() != p.clusterMap {
 			return pages
 		}
@@ -189,50 +184,6 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) 
 	}
 	outcome.verdict = p.judgeVersion(c, outcome.version)
 	return outcome
-}
-
-// recoverRecord copies the record to the members that lack it, or leaves it undecided if that fails.
-func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) error {
-	record, version := outcome.record, outcome.version
-	selected, isFound := p.fetchCopy(c, record, version)
-	if !isFound {
-		outcome.verdict = VerdictUndecided
-	}
-	p.recovery.values.AddSample(selected.Value)
-	if outcome.verdict != VerdictUndecided && !p.recovery.options.IsDryRun {
-		if holders, err := p.copyToGroup(outcome, c, selected); err != nil {
-			outcome.verdict = VerdictUndecided
-		} else {
-			p.failed |= outcome.inactive &^ holders
-		}
-	}
-	if err := p.env.Err(); err != nil {
-		return err // The requests above ended early, so the verdict means nothing.
-	}
-	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !auxiliary.IsRegisterVersion(version) {
-		return p.recovery.options.ReportRecord(RecoveredRecord{
-			Record: record, Verdict: outcome.verdict, Version: version, Value: selected.Value,
-			HolderIDs: p.selectIDs(func(index int) bool { return !version.IsZero() && c.lists(index, version) }),
-			DisputerIDs: p.selectIDs(func(index int) bool {
-				return c[index] != nil && !verdict.Covers(&wire.ListEntry{Committed: version}, c[index])
-			}),
-		})
-	}
-	return nil
-}
-
-// copyToGroup commits selected, or a version that adopts it, and returns the members that hold the result.
-func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, selected remote.Copy) (holders quorum.Set, err error) {
-	if !p.isKnownStable(c, selected.Version) || outcome.outranksOthers {
-		rule := p.getSourceRule().ExcludesHigherVersions
-		if outcome.verdict == VerdictMayBeStale {
-			rule = p.listsNoNewerVersion
-		}
-		if selected, err = p.chooseInNewBallot(outcome.record, selected, rule); err != nil {
-			return 0, err
-		}
-	}
-	return p.installOnGroup(c, outcome.record, selected), nil
 }
 
 // addActivations counts the outcomes, and adds the partition to the activations of the members that have every record.

@@ -183,27 +183,38 @@ func (g *groupSurvey) checkSuspension() error {
 	return nil
 }
 
+// newPager returns a pager over all servers of g, at the start of the partition.
+func (g *groupSurvey) newPager() *scan.Pager {
+	pager := g.NewPager(g.clusterMap, g.partition, nil)
+	pager.Servers = g.servers
+	return pager
+}
+
 // listPages returns each server's page of at most limit records from cursor, or nil. isComplete may end the wait.
 func (g *groupSurvey) listPages(cursor wire.RecordID, limit int, isComplete func(pages []*wire.Reply) bool) []*wire.Reply {
-	pages, request := make([]*wire.Reply, len(g.servers)), scan.NewListRequest(g.clusterMap, g.partition, cursor, limit)
-	g.RunFanOut(remote.FanOut{
-		Servers: g.servers,
-		GetRequest: func(index int) *wire.Request {
-			if _, takesPart := g.bootIDs[g.servers[index].ID]; !takesPart && !g.hasRestarted[g.servers[index].ID] {
-				return nil
+	pager := g.newPager()
+	pager.Cursor, pager.PageSize = cursor, limit
+	return g.collectPages(pager, isComplete)
+}
+
+// collectPages asks the servers that take part, and notes those that have restarted before isComplete sees their pages.
+func (g *groupSurvey) collectPages(pager *scan.Pager, isComplete func(pages []*wire.Reply) bool) []*wire.Reply {
+	takesPart := func(index int) bool {
+		id := g.servers[index].ID
+		return g.hasConfirmedMap(id) || g.hasRestarted[id]
+	}
+	noteRestarts := func(pages []*wire.Reply) {
+		for index, page := range pages {
+			if id := g.servers[index].ID; page != nil && page.Control.BootID != g.bootIDs[id] {
+				g.hasRestarted[id] = true
 			}
-			return new(*request)
-		},
-		HandleReply: func(index int, reply *wire.Reply) {
-			if reply != nil && scan.IsValidPage(g.clusterMap, request, reply.Control) {
-				pages[index] = reply
-				if id := g.servers[index].ID; reply.Control.BootID != g.bootIDs[id] {
-					g.hasRestarted[id] = true
-				}
-			}
-		},
-		IsComplete: func() bool { return isComplete != nil && isComplete(pages) },
+		}
+	}
+	pages := pager.CollectPages(takesPart, func(pages []*wire.Reply) bool {
+		noteRestarts(pages)
+		return isComplete != nil && isComplete(pages)
 	})
+	noteRestarts(pages)
 	return pages
 }
 

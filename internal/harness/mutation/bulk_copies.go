@@ -37,8 +37,8 @@ func init() {
 			Old: "MatchesPayload(payloads[index])", New: "MatchesValue(payloads[index].Value)", BreaksProgress: true,
 		},
 		{
-			Name: "bulk-copy-drops-unsupplied-records", File: batchFile, Test: "TestRefillReadsARecordThatChangesAfterItsListing",
-			Old: "unsupplied = append(unsupplied, b.missing...)", New: "",
+			Name: "bulk-copy-drops-unsupplied-records", File: "internal/repair/scan/copier.go", Test: "TestRefillReadsARecordThatChangesAfterItsListing",
+			Old: "!transfers[index].IsCopied", New: "transfers[index].Version == nil",
 		},
 		{
 			Name: "bulk-copy-asks-b-holders", File: batchFile, Test: "TestLyingSourcesForceNoReadsInARefill",
@@ -71,6 +71,11 @@ func init() {
 		{
 			Name: "bulk-copy-has-no-slow-start", File: "internal/repair/scan/window.go", Test: "TestBatchesFitASlowLink",
 			Old: "limit: minWindowCount}", New: "limit: 1 << 20}", BreaksProgress: true,
+		},
+		{
+			Name: "recover-copies-an-unstable-version-in-bulk", File: "internal/admin/recovery/recover_copies.go",
+			Test: "TestRecoverInstallsNoPartialWriteThatLiarsListAsCommitted",
+			Old:  " && p.isKnownStable(c, outcome.version)", New: "",
 		},
 		{
 			Name: "install-batch-precedes-its-sync", File: serverFile,

@@ -47,7 +47,7 @@ var repairBallotMutations = []Mutation{
 		Old: "if rule.RecoveringSources && slices.", New: "if false && slices.",
 	},
 	{
-		Name: "recover-installs-unstable-version", File: "admin/recovery/recover_partition.go", Test: "TestRecoverAdoptsAnExcludedVersionInANewBallot",
+		Name: "recover-installs-unstable-version", File: "admin/recovery/recover_copies.go", Test: "TestRecoverAdoptsAnExcludedVersionInANewBallot",
 		Old: "!p.isKnownStable(c, selected.Version) || ", New: "",
 	},
 	{

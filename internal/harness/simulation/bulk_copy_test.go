@@ -180,14 +180,49 @@ func TestRefillInstallsNoVersionThatOnlyLiarsList(t *testing.T) {
 	s.require(state.committed == version, "the target has committed %v, expected %v", state.committed, version)
 }
 
+// claimCommitOfPartialWrite has the liars list and supply a version that is pending on one correct member.
+func (s *bulkScript) claimCommitOfPartialWrite() wire.Version {
+	partial := s.writePartially(s.liars[0], s.liars[1], s.lagging[0])
+	s.removeAllRules()
+	value, _ := s.record.findValue(partial)
+	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { *e = wire.ListEntry{Record: e.Record, Committed: partial} }))
+	s.alterReplies(wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Value = value }))
+	return partial
+}
+
+func TestRecoverInstallsNoPartialWriteThatLiarsListAsCommitted(t *testing.T) {
+	s := newBulkScript(t)
+	s.writeToAll()
+	partial := s.claimCommitOfPartialWrite()
+	wipeDisks(s.target)
+	s.recoverWithoutResuming()
+	state, _ := s.target.readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed.ETag() == partial.ETag() && partial.Less(state.committed),
+		"the target has committed %v, expected %v in a new ballot", state.committed, partial)
+}
+
+func TestRecoverCopiesInBatches(t *testing.T) {
+	s := newBulkScript(t)
+	s.installRecords(bulkRecordCount, s.servers[:10])
+	s.runFor(2 * maintenancePeriod)
+	s.alterReplies(wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Value = []byte("forged") }))
+	s.interceptMessage = func(m message) { s.requestCounts[m.request.Kind]++ }
+	wiped := s.holders[:5]
+	wipeDisks(wiped...)
+	s.recoverWithoutResuming()
+	for _, server := range wiped {
+		count := server.replica.Status().RecordCount
+		s.require(count == bulkRecordCount, "%s has %d records, expected %d", server.ID, count, bulkRecordCount)
+	}
+	singleCount := s.requestCounts[wire.KindFetch] + s.requestCounts[wire.KindInstall]
+	s.require(singleCount == 0, "recover sent and received %d messages for single records, expected none", singleCount)
+}
+
 // A writer in a higher ballot may exclude such a version, so an Install could make two competing writes succeed.
 func TestRefillInstallsNoPartialWriteThatLiarsListAsCommitted(t *testing.T) {
 	s := newBulkScript(t)
 	version := s.writeToAll()
-	partial := s.writePartially(s.liars[0], s.liars[1], s.lagging[0])
-	value, _ := s.record.findValue(partial)
-	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { *e = wire.ListEntry{Record: e.Record, Committed: partial} }))
-	s.alterReplies(wire.KindFetchBatch, alterPayloads(func(p *wire.Payload) { p.Value = value }))
+	partial := s.claimCommitOfPartialWrite()
 	s.measureRefill()
 	state, _ := s.target.readState(s.record.id, pki.RoleRepair)
 	s.require(state.committed.ETag() != partial.ETag() || s.requestCounts[wire.KindRead] > 0,

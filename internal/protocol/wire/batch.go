@@ -42,7 +42,7 @@ func (r *Request) ListInstalls(yield func(*Request) bool) {
 	for index := range r.Batch.Copies {
 		copied := &r.Batch.Copies[index]
 		install = Request{
-			Kind: KindInstall, ID: r.ID, Map: r.Map,
+			Kind: KindInstall, ID: r.ID, Map: r.Map, IsRecovery: r.IsRecovery,
 			Record: copied.Record, Version: copied.Version, Value: copied.Value, Table: copied.Table,
 		}
 		if !yield(&install) {

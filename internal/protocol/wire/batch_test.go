@@ -6,7 +6,7 @@ func TestRoundTripOfBatches(t *testing.T) {
 	payload := Payload{Value: []byte("value"), Table: []byte("table")}
 	checkRoundTrip(t, []Request{
 		{Kind: KindFetchBatch, Batch: &Batch{Records: []RecordID{{1}, {2}}}},
-		{Kind: KindInstallBatch, Batch: &Batch{Copies: []BatchCopy{{RecordID{1}, editedVersion, payload}, {Version: low}}}},
+		{Kind: KindInstallBatch, IsRecovery: true, Batch: &Batch{Copies: []BatchCopy{{RecordID{1}, editedVersion, payload}, {Version: low}}}},
 	}, AppendRequest, DecodeRequest)
 	checkRoundTrip(t, []Reply{
 		{Kind: KindFetchBatch, Batch: &Batch{Payloads: []Payload{payload, {}}}},

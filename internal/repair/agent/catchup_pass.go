@@ -233,7 +233,7 @@ func (p *catchUpPass) catchUpPage(pager *scan.Pager, page *verdict.Comparison, u
 		}
 		return err
 	}
-	return p.CopyDifferences(decidable, steps)
+	return p.CopyDifferences(pager, decidable, steps)
 }
 
 // getReadTimeout is short while the whole partition waits for the read, because each record that cannot be decided

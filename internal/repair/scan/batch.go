@@ -10,119 +10,152 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
-	"pickett.example/maskstore/internal/repair/verdict"
 )
 
-// This file copies the stable versions that listings show, in batches (docs/bulk-copies.md).
+// This file copies stable versions in batches (docs/bulk-copies.md). Its callers decide which versions are stable.
 
-// CopySteps are the caller's part in CopyDifferences. The first error of any of them ends the copy.
-type CopySteps struct {
-	// BeforeCopy, if set, is called once for each record, before any request for it. It may block.
+// Transfer is a stable version of one record, and the servers between which to copy it.
+type Transfer struct {
+	Record  wire.RecordID
+	Version *wire.Version
+	Holders quorum.Set // the servers that list Version as committed
+	Targets quorum.Set
+
+	// IsCopied is set once every target has acknowledged Version.
+	IsCopied bool
+}
+
+// BatchSteps are the caller's part in BatchCopier.Copy. Either may be nil. The first error of one ends the copy.
+type BatchSteps struct {
+	// BeforeCopy is called for each record, before any request for it. It may block.
 	BeforeCopy func() error
-	// CopyByVote gets the records that no batch has copied.
-	CopyByVote func(verdict.Difference) error
-	// AfterBatch, if set, gets each record that the target has acknowledged in a batch.
-	AfterBatch func(wire.RecordID, wire.Version) error
+	// AfterCopy gets each transfer that a batch has completed, with the stored bytes of its value.
+	AfterCopy func(transfer *Transfer, value []byte) error
 }
 
-func (s *CopySteps) prepareCopy() error {
-	if s.BeforeCopy == nil {
-		return nil
-	}
-	return s.BeforeCopy()
+// BatchCopier copies records under one map. Its concurrent calls share one window.
+type BatchCopier struct {
+	*Replicator
+	clusterMap *cluster.Map
+	window     *copyWindow
+	sources    sourceSelector
+	// IsRecovery sets the field of that name in each Install.
+	IsRecovery bool
 }
 
-// CopyDifferences copies records of one partition to the target: in batches if they have a stable version, and otherwise by vote.
-func (c *Copier) CopyDifferences(differences []verdict.Difference, steps CopySteps) error {
-	var stable, voted []*verdict.Difference
-	for index := range differences {
-		if found := &differences[index]; found.Stable.Version != nil {
-			stable = append(stable, found)
-		} else {
-			voted = append(voted, found)
-		}
-	}
-	unsupplied, err := c.copyInBatches(stable, steps)
-	if err != nil {
-		return err
-	}
-	return task.RunEach(c.CopySlots, append(voted, unsupplied...), func(found *verdict.Difference) error {
-		if !slices.Contains(unsupplied, found) {
-			if err := steps.prepareCopy(); err != nil {
-				return err
-			}
-		}
-		return steps.CopyByVote(*found)
-	})
+// NewBatchCopier returns a BatchCopier with the limits of a host that copies alone.
+func (r *Replicator) NewBatchCopier(clusterMap *cluster.Map) *BatchCopier {
+	return &BatchCopier{Replicator: r, clusterMap: clusterMap, window: newCopyWindow(r.env, func() int { return maxWindowBytes })}
 }
 
-// copyInBatches returns the records whose stable version no holder has supplied.
-func (c *Copier) copyInBatches(remaining []*verdict.Difference, steps CopySteps) (unsupplied []*verdict.Difference, err error) {
+// Copy runs transfers, whose sets index servers. It skips those that no holder supplies, and ends once a target fails.
+func (c *BatchCopier) Copy(servers []cluster.Server, transfers []*Transfer, steps BatchSteps) (err error) {
 	runningCount, finished := 0, c.env.NewSignal()
-	for len(remaining) > 0 && err == nil && c.env.Err() == nil {
-		count := c.window.acquire(len(remaining))
-		b := &batch{Copier: c, missing: slices.Clone(remaining[:count]), copies: make([]wire.BatchCopy, 0, count)}
-		remaining = remaining[count:]
+	for len(transfers) > 0 && err == nil && c.env.Err() == nil {
+		count := c.window.acquire(len(transfers))
+		b := &batch{BatchCopier: c, servers: servers, missing: slices.Clone(transfers[:count]), verified: make([]verifiedTransfer, 0, count)}
+		transfers = transfers[count:]
 		runningCount++
 		c.env.Go(func() {
 			batchErr := b.run(steps)
 			err = cmp.Or(err, batchErr)
-			unsupplied = append(unsupplied, b.missing...)
 			c.window.release(count)
 			runningCount--
 			finished.Notify()
 		})
 	}
 	task.WaitUntil(c.env, finished, task.NoDeadline, func() bool { return runningCount == 0 })
-	return unsupplied, cmp.Or(err, c.env.Err())
+	return cmp.Or(err, c.env.Err())
 }
 
-// batch is one download from a holder, further ones for what that leaves missing, and one upload.
+// batch is one download from a holder, further ones for what that leaves missing, and one upload to each target.
 type batch struct {
-	*Copier
-	missing      []*verdict.Difference
-	copies       []wire.BatchCopy // verified
-	payloadBytes int              // of copies
+	*BatchCopier
+	servers  []cluster.Server
+	missing  []*Transfer
+	verified []verifiedTransfer
 
 	outstandingCount int
 	hasEnded         bool // the download ignores further replies
 }
 
-func (b *batch) run(steps CopySteps) error {
-	for range b.missing {
-		if err := steps.prepareCopy(); err != nil {
+type verifiedTransfer struct {
+	*Transfer
+	payload wire.Payload
+}
+
+func (b *batch) run(steps BatchSteps) error {
+	for index := 0; index < len(b.missing) && steps.BeforeCopy != nil; index++ {
+		if err := steps.BeforeCopy(); err != nil {
 			return err
 		}
 	}
 	startedAt := b.env.Now()
 	b.download()
-	if len(b.copies) == 0 {
+	if len(b.verified) == 0 {
 		return nil
 	}
-	request := &wire.Request{Kind: wire.KindInstallBatch, Map: b.ClusterMap.ID(), Batch: &wire.Batch{Copies: b.copies}}
-	if _, err := b.Call(b.Target, request); err != nil {
-		return fmt.Errorf("%w: %w", ErrTargetFailed, err)
+	uploadedBytes, err := b.upload()
+	if err != nil {
+		return err
 	}
-	b.CopiedRecordCount += uint64(len(b.copies))
-	b.window.addSample(len(b.copies), b.payloadBytes, b.env.Now()-startedAt)
-	for index := 0; index < len(b.copies) && steps.AfterBatch != nil; index++ {
-		if err := steps.AfterBatch(b.copies[index].Record, b.copies[index].Version); err != nil {
+	b.window.addSample(len(b.verified), uploadedBytes, b.env.Now()-startedAt)
+	b.CopiedRecordCount += uint64(len(b.verified))
+	for _, copied := range b.verified {
+		copied.IsCopied = true
+		if steps.AfterCopy == nil {
+			continue
+		}
+		if err := steps.AfterCopy(copied.Transfer, copied.payload.Value); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (b *batch) upload() (uploadedBytes int, err error) {
+	b.RunFanOut(remote.FanOut{
+		Servers: b.servers,
+		GetRequest: func(index int) *wire.Request {
+			request := b.newInstallBatch(index)
+			if request != nil {
+				uploadedBytes += request.GetPayloadBytes()
+			}
+			return request
+		},
+		HandleReply: func(index int, reply *wire.Reply) {
+			if reply == nil {
+				err = fmt.Errorf("install a batch on server %s: %w", b.servers[index].ID, ErrTargetFailed)
+			}
+		},
+	})
+	return uploadedBytes, cmp.Or(err, b.env.Err())
+}
+
+// newInstallBatch returns nil if servers[target] needs none of the copies.
+func (b *batch) newInstallBatch(target int) *wire.Request {
+	var copies []wire.BatchCopy
+	for index, copied := range b.verified {
+		if copied.Targets.Contains(target) {
+			copies = slices.Grow(copies, len(b.verified)-index)
+			copies = append(copies, wire.BatchCopy{Record: copied.Record, Version: *copied.Version, Payload: copied.payload})
+		}
+	}
+	if len(copies) == 0 {
+		return nil
+	}
+	return &wire.Request{Kind: wire.KindInstallBatch, Map: b.clusterMap.ID(), IsRecovery: b.IsRecovery, Batch: &wire.Batch{Copies: copies}}
+}
+
 // download asks up to b+1 holders, which include a correct one. Each is asked once its predecessors have answered or are overdue.
 func (b *batch) download() {
-	members := remote.GetMembers(b.ClusterMap, b.ClusterMap.GetPartition(b.missing[0].Record))
 	replied := b.env.NewSignal()
 	isIdle := func() bool { return b.outstandingCount == 0 || len(b.missing) == 0 }
 	var asked quorum.Set
-	for len(b.missing) > 0 && asked.Len() < b.ClusterMap.Thresholds().Vouch {
-		member := b.sources.selectMember(members, b.missing[0].Stable.Holders&^asked)
+	for len(b.missing) > 0 && b.missing[0].Holders&^asked != 0 && asked.Len() < b.clusterMap.Thresholds().Vouch {
+		member := b.sources.selectMember(b.servers, b.missing[0].Holders&^asked)
 		asked.Add(member)
-		b.requestPayloads(members[member], replied)
+		b.requestPayloads(b.servers[member], replied)
 		task.WaitUntil(b.env, replied, b.env.Now()+b.sources.getHedgeDelay(), isIdle)
 	}
 	task.WaitUntil(b.env, replied, task.NoDeadline, isIdle)
@@ -131,13 +164,13 @@ func (b *batch) download() {
 
 func (b *batch) requestPayloads(source cluster.Server, replied task.Signal) {
 	requested, records := slices.Clone(b.missing), make([]wire.RecordID, len(b.missing))
-	for index, found := range requested {
-		records[index] = found.Record
+	for index, transfer := range requested {
+		records[index] = transfer.Record
 	}
 	sentAt := b.env.Now()
 	b.outstandingCount++
 	b.sources.startRequest(source.ID)
-	request := &wire.Request{Kind: wire.KindFetchBatch, Map: b.ClusterMap.ID(), Batch: &wire.Batch{Records: records}}
+	request := &wire.Request{Kind: wire.KindFetchBatch, Map: b.clusterMap.ID(), Batch: &wire.Batch{Records: records}}
 	b.Send(source, request, func(reply *wire.Reply, err error) {
 		suppliedCount := 0
 		if err == nil && !b.hasEnded {
@@ -149,19 +182,18 @@ func (b *batch) requestPayloads(source cluster.Server, replied task.Signal) {
 	})
 }
 
-// addPayloads moves the records whose payloads match their stable versions from missing to copies, and returns their number.
+// addPayloads moves the records whose payloads match their stable versions from missing to verified, and returns their number.
 // A mismatch proves no lie, because the source may have committed a later version since its listing.
-func (b *batch) addPayloads(requested []*verdict.Difference, payloads []wire.Payload) (suppliedCount int) {
+func (b *batch) addPayloads(requested []*Transfer, payloads []wire.Payload) (suppliedCount int) {
 	index := 0
-	b.missing = slices.DeleteFunc(b.missing, func(found *verdict.Difference) bool {
-		for requested[index] != found { // missing is a subsequence of requested
+	b.missing = slices.DeleteFunc(b.missing, func(transfer *Transfer) bool {
+		for requested[index] != transfer { // missing is a subsequence of requested
 			index++
 		}
-		if index >= len(payloads) || !found.Stable.Version.MatchesPayload(payloads[index]) {
+		if index >= len(payloads) || !transfer.Version.MatchesPayload(payloads[index]) {
 			return false
 		}
-		b.copies = append(b.copies, wire.BatchCopy{Record: found.Record, Version: *found.Stable.Version, Payload: payloads[index]})
-		b.payloadBytes += payloads[index].GetBytes()
+		b.verified = append(b.verified, verifiedTransfer{transfer, payloads[index]})
 		suppliedCount++
 		return true
 	})

@@ -46,8 +46,7 @@ type Copier struct {
 	ReportExcluded func([]verdict.ExcludedVersions)
 
 	listings listingLoad
-	window   *copyWindow
-	sources  sourceSelector
+	batches  *BatchCopier
 }
 
 // ValueBudget estimates how many values fit in maxValueBytes. It assumes the largest size until it has seen smaller values.
@@ -90,10 +89,11 @@ func (r *Replicator) NewCopier(clusterMap *cluster.Map, target cluster.Server) *
 	c.CopySlots = task.NewVariableSemaphore(r.env, func() int {
 		return min(c.scaleLimit(MaxCopyCountPerTarget), getShare(load.values.GetCopyLimit()))
 	})
-	c.window = newCopyWindow(r.env, func() int {
+	c.batches = r.NewBatchCopier(clusterMap)
+	c.batches.window.getMaxBytes = func() int {
 		// The batches of all agents together stay below the target's limit on unsynced Stores, which clients share.
 		return min(maxWindowBytes, int(maxValueBytes*c.AgentShare), getShare(maxValueBytes))
-	})
+	}
 	c.listings.meanCount = float64(r.PageSize)
 	return c
 }
@@ -176,7 +176,7 @@ func (c *Copier) CopyMissedRecords(partition uint32, steps CopySteps) error {
 		if c.ReportExcluded != nil {
 			c.ReportExcluded(page.Excluded)
 		}
-		if err := c.CopyDifferences(page.Missed, steps); err != nil {
+		if err := c.CopyDifferences(pager, page.Missed, steps); err != nil {
 			return err
 		}
 	}
@@ -214,4 +214,48 @@ func NewCatchUpRule(clusterMap *cluster.Map, partition uint32, target int) regis
 		counted.Remove(joining)
 	}
 	return register.CatchUp{CountedIfIncomplete: counted}
+}
+
+// CopySteps are the caller's part in CopyDifferences. The first error of any of them ends the copy.
+type CopySteps struct {
+	// BeforeCopy, if set, is called once for each record, before any request for it. It may block.
+	BeforeCopy func() error
+	// CopyByVote gets the records that no batch has copied.
+	CopyByVote func(verdict.Difference) error
+	// AfterBatch, if set, gets each record that the target has acknowledged in a batch.
+	AfterBatch func(wire.RecordID, wire.Version) error
+}
+
+// CopyDifferences copies records that pager has found to the target: in batches if they have a stable version, and otherwise by vote.
+func (c *Copier) CopyDifferences(pager *Pager, differences []verdict.Difference, steps CopySteps) error {
+	var targets quorum.Set
+	targets.Add(pager.Target)
+	transfers, stable := make([]Transfer, len(differences)), make([]*Transfer, 0, len(differences))
+	for index := range differences {
+		if found := &differences[index]; found.Stable.Version != nil {
+			transfers[index] = Transfer{Record: found.Record, Version: found.Stable.Version, Holders: found.Stable.Holders, Targets: targets}
+			stable = append(stable, &transfers[index])
+		}
+	}
+	batchSteps := BatchSteps{BeforeCopy: steps.BeforeCopy}
+	if steps.AfterBatch != nil {
+		batchSteps.AfterCopy = func(copied *Transfer, _ []byte) error { return steps.AfterBatch(copied.Record, *copied.Version) }
+	}
+	if err := c.batches.Copy(pager.Servers, stable, batchSteps); err != nil {
+		return err
+	}
+	var remaining []*verdict.Difference
+	for index := range differences {
+		if !transfers[index].IsCopied {
+			remaining = append(remaining, &differences[index])
+		}
+	}
+	return task.RunEach(c.CopySlots, remaining, func(found *verdict.Difference) error {
+		if found.Stable.Version == nil && steps.BeforeCopy != nil {
+			if err := steps.BeforeCopy(); err != nil {
+				return err
+			}
+		}
+		return steps.CopyByVote(*found)
+	})
 }

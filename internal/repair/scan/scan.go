@@ -92,7 +92,7 @@ func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 				s.Partition, s.unvouchedPageCount, s.Rule.Vouch, ErrTargetFailed)
 		}
 	}
-	s.Cursor, s.IsFinished = GetNextRecordID(page.End), page.End == verdict.LastRecordID
+	s.Advance(page.End)
 	return page, nil
 }
 
@@ -122,18 +122,14 @@ func (r *listingRound) compare(rule verdict.SourceRule) *verdict.Comparison {
 // collectListings requests the next page from each server, and waits while further pages may save work.
 func (s *Pager) collectListings() *listingRound {
 	round := &listingRound{listings: make([]*wire.Reply, len(s.Servers)), target: s.Target}
-	request := NewListRequest(s.clusterMap, s.Partition, s.Cursor, s.PageSize)
-	request.Control.Selection = s.selection
 	hasTargetFailed := false
 	activeRule := s.Rule
 	activeRule.AllowsRecovering = false
 	fanOut := remote.FanOut{
-		Servers:    s.Servers,
-		Shared:     s.Shared.getPageCalls(s.Cursor, s.selection),
-		GetRequest: func(int) *wire.Request { return new(*request) },
+		Shared: s.Shared.getPageCalls(s.Cursor, s.selection),
 		HandleReply: func(index int, reply *wire.Reply) {
 			round.replyCount++
-			if reply != nil && IsValidPage(s.clusterMap, request, reply.Control) {
+			if reply != nil {
 				round.listings[index], round.compared = reply, nil
 			} else if index == s.Target {
 				hasTargetFailed = true
@@ -159,18 +155,49 @@ func (s *Pager) collectListings() *listingRound {
 		fanOut.Send = digests.send
 		defer func() { digests.isFinished = true }()
 	}
-	s.replicator.RunFanOut(fanOut)
+	s.requestPages(fanOut, nil)
 	return round
 }
 
-// NewListRequest returns a request for at most limit records of partition, from cursor.
-func NewListRequest(clusterMap *cluster.Map, partition uint32, cursor wire.RecordID, limit int) *wire.Request {
-	control := &wire.ControlRequest{Partitions: []uint32{partition}, Limit: uint32(limit)}
-	return &wire.Request{Kind: wire.KindList, Map: clusterMap.ID(), Record: cursor, Control: control}
+// CollectPages returns the next page of each server that isAsked accepts, or nil where none arrived. It is for a
+// caller that compares the pages by its own rule, and then calls Advance. isComplete, if set, may end the wait.
+func (s *Pager) CollectPages(isAsked func(index int) bool, isComplete func(pages []*wire.Reply) bool) []*wire.Reply {
+	pages := make([]*wire.Reply, len(s.Servers))
+	s.requestPages(remote.FanOut{
+		HandleReply: func(index int, reply *wire.Reply) { pages[index] = reply },
+		IsComplete:  func() bool { return isComplete != nil && isComplete(pages) },
+	}, isAsked)
+	return pages
 }
 
-// IsValidPage reports whether page stays within what the List request asked for.
-func IsValidPage(clusterMap *cluster.Map, request *wire.Request, page *wire.ControlReply) bool {
+// Advance moves the cursor past end, the last record ID that the caller has compared.
+func (s *Pager) Advance(end wire.RecordID) {
+	s.Cursor, s.IsFinished = GetNextRecordID(end), end == verdict.LastRecordID
+}
+
+// requestPages runs fanOut with the request for the next page. An invalid page counts as a failure. isAsked may be nil.
+func (s *Pager) requestPages(fanOut remote.FanOut, isAsked func(index int) bool) {
+	control := &wire.ControlRequest{Partitions: []uint32{s.Partition}, Limit: uint32(s.PageSize), Selection: s.selection}
+	request := wire.Request{Kind: wire.KindList, Map: s.clusterMap.ID(), Record: s.Cursor, Control: control}
+	handlePage := fanOut.HandleReply
+	fanOut.Servers = s.Servers
+	fanOut.GetRequest = func(index int) *wire.Request {
+		if isAsked != nil && !isAsked(index) {
+			return nil
+		}
+		return new(request)
+	}
+	fanOut.HandleReply = func(index int, reply *wire.Reply) {
+		if reply != nil && !isValidPage(s.clusterMap, &request, reply.Control) {
+			reply = nil
+		}
+		handlePage(index, reply)
+	}
+	s.replicator.RunFanOut(fanOut)
+}
+
+// isValidPage reports whether page stays within what the List request asked for.
+func isValidPage(clusterMap *cluster.Map, request *wire.Request, page *wire.ControlReply) bool {
 	if len(page.Entries) == 0 {
 		return !page.More
 	}
