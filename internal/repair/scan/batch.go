@@ -95,11 +95,15 @@ func (b *batch) run(steps BatchSteps) error {
 	if len(b.verified) == 0 {
 		return nil
 	}
+	downloadedAt := b.env.Now()
 	uploadedBytes, err := b.upload()
 	if err != nil {
 		return err
 	}
-	b.window.addSample(len(b.verified), uploadedBytes, b.env.Now()-startedAt)
+	b.window.addSample(batchSample{
+		recordCount: len(b.verified), payloadBytes: uploadedBytes,
+		downloadDelay: downloadedAt - startedAt - b.GetMinRoundTrip(), uploadDuration: b.env.Now() - downloadedAt,
+	})
 	b.CopiedRecordCount += uint64(len(b.verified))
 	for _, copied := range b.verified {
 		copied.IsCopied = true

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"cmp"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -30,8 +29,10 @@ type copyWindow struct {
 	usedCount   int
 	waiters     []task.Signal
 
-	payloadBytes int           // a moving average
-	minDuration  time.Duration // of a batch
+	payloadBytes int // a moving average
+	// idleUploadDuration is that of the last batch that ended under the smallest limit, and so without a queue.
+	// The minimum of all batches would not do, because a target that has the copies already answers without an fsync.
+	idleUploadDuration time.Duration
 }
 
 func newCopyWindow(runtime task.Runtime, getMaxBytes func() int) *copyWindow {
@@ -40,13 +41,17 @@ func newCopyWindow(runtime task.Runtime, getMaxBytes func() int) *copyWindow {
 
 func (w *copyWindow) getRecordBytes() int { return w.payloadBytes + recordOverheadBytes }
 
+func (w *copyWindow) getBatchLimit() int {
+	return max(1, min(wire.MaxBatchRecordCount, w.limit/minBatchCountPerWindow, targetBatchBytes/w.getRecordBytes()))
+}
+
 // acquire waits, in arrival order, until a batch may start, and returns its size, which is from 1 to maxCount.
 func (w *copyWindow) acquire(maxCount int) int {
 	signal := w.runtime.NewSignal()
 	w.waiters = append(w.waiters, signal)
 	task.WaitUntil(w.runtime, signal, task.NoDeadline, func() bool { return w.waiters[0] == signal && w.usedCount < w.limit })
 	w.waiters = w.waiters[1:]
-	count := max(1, min(maxCount, wire.MaxBatchRecordCount, w.limit/minBatchCountPerWindow, targetBatchBytes/w.getRecordBytes()))
+	count := min(maxCount, w.getBatchLimit())
 	w.usedCount += count
 	w.notifyFirstWaiter()
 	return count
@@ -64,16 +69,26 @@ func (w *copyWindow) notifyFirstWaiter() {
 	}
 }
 
-// addSample adapts the limit to a batch that has copied count records with payloadBytes in all.
-func (w *copyWindow) addSample(count, payloadBytes int, duration time.Duration) {
-	meanBytes := payloadBytes / count
+// batchSample describes a batch that has succeeded.
+type batchSample struct {
+	recordCount, payloadBytes int
+	// downloadDelay is the duration of the download beyond the shortest round trip.
+	downloadDelay, uploadDuration time.Duration
+}
+
+// addSample raises the limit unless the batch has queued.
+func (w *copyWindow) addSample(sample batchSample) {
+	meanBytes := sample.payloadBytes / sample.recordCount
 	w.payloadBytes += (meanBytes - w.payloadBytes) / 8
 	w.payloadBytes = max(w.payloadBytes, meanBytes/2)
-	w.minDuration = min(cmp.Or(w.minDuration, duration), duration)
-	if duration <= 2*w.minDuration+maxQueueingDelay {
-		w.limit += count
+	if w.limit == minWindowCount {
+		w.idleUploadDuration = sample.uploadDuration
+	}
+	// An upload may also wait for an fsync that began before it.
+	if sample.downloadDelay+sample.uploadDuration <= 2*w.idleUploadDuration+maxQueueingDelay {
+		w.limit += sample.recordCount
 	} else {
-		w.limit -= count
+		w.limit -= sample.recordCount
 	}
 	w.limit = max(minWindowCount, min(w.limit, w.getMaxBytes()/w.getRecordBytes()))
 }
