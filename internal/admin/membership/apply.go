@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/scan"
 	"pickett.example/maskstore/internal/repair/task"
@@ -57,6 +58,9 @@ type Options struct {
 	// SendMapToAgents, if set, is called once the store's map has the target's addresses.
 	// An agent that knows only the former ones cannot get the map from any server.
 	SendMapToAgents func()
+	// Agents copy the records ahead of each epoch, through PollCopyJob. Without any, this host does.
+	Agents      []cluster.Server
+	PollCopyJob func(cluster.Server, agent.CopyJob) (agent.CopyProgress, error)
 }
 
 type change struct {
@@ -156,13 +160,7 @@ func (c *change) startStep(draft *cluster.Map) error {
 	// Copying ahead keeps the leaving member in service meanwhile, which is no gain if it is quarantined.
 	isRevoked := func(server cluster.Server) bool { return isSiteRevoked(c.env.Store().Revocations(), server.Site) }
 	if !slices.ContainsFunc(listDepartingMembers(c.current, staying), isRevoked) {
-		joins := findJoins(draft)
-		progress := Progress{Epoch: draft.Epoch, Phase: PhaseCopy, TotalCount: countPartitions(joins)}
-		c.ReportProgress(progress)
-		failed = c.replicator.CopyAhead(c.current, joins, func() {
-			progress.DoneCount++
-			c.ReportProgress(progress)
-		})
+		failed = c.copyAhead(draft)
 	}
 	if err := c.waitForSources(draft); err != nil {
 		return err

@@ -55,7 +55,7 @@ func (s *script) copyAheadAndLoseAWrite() (kept wire.Version) {
 	s.writeToExactQuorum()
 	s.joining.provision(false)
 	s.requireSuccess(s.startCommand(func(admin *host) error {
-		scan.NewReplicator(admin).CopyAhead(s.initialMap, []scan.Join{{Server: s.joining.Server, Partitions: []uint32{0}}}, func() {})
+		scan.NewReplicator(admin).CopyAhead(s.initialMap, []scan.Join{{Server: s.joining.Server, Partitions: []uint32{0}}}, scan.CopyAheadOptions{})
 		return nil
 	}))
 	s.runFor(2 * maintenancePeriod)

@@ -60,7 +60,8 @@ type Agent struct {
 	openRound *summaryRound
 	lastRound *summaryRound // the latest that has begun, until it ends
 	forkFence forkFence
-	terms     *terms.Keeper // that of the last map with ballots, or nil
+	copyJob   *runningCopyJob // may be nil
+	terms     *terms.Keeper   // that of the last map with ballots, or nil
 	// usesOnlyActiveSources is set in a command, which has no saved positions and so cannot detect an old disk.
 	usesOnlyActiveSources bool
 

@@ -38,6 +38,7 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 		report.Release = buildinfo.GetVersion()
 		_ = json.NewEncoder(writer).Encode(report) // The caller sees a truncated body.
 	})
+	mux.HandleFunc("POST "+copyJobPath, d.serveCopyJob)
 	mux.Handle("POST "+distribution.MapPath, distribution.NewMapHandler(store))
 	mux.HandleFunc("GET "+distribution.ConfirmationPath, d.coordinator.ServeConfirmation)
 	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}

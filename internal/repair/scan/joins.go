@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -29,21 +30,37 @@ func GetJoinedPartitions(clusterMap *cluster.Map, serverID string) []uint32 {
 
 // Join is a server and the partitions whose groups it joins in one epoch.
 type Join struct {
-	Server     cluster.Server
-	Partitions []uint32
+	Server     cluster.Server `json:"server"`
+	Partitions []uint32       `json:"partitions"`
+}
+
+// CopyAheadOptions are the arguments of CopyAhead. Each may be zero.
+type CopyAheadOptions struct {
+	AgentCount      int // the hosts that copy to the same servers at once
+	IsCanceled      func() bool
+	ReportPartition func() // is called after each partition
 }
 
 // CopyAhead copies records to the servers that join groups in the epoch after clusterMap's, which shortens their
-// catch-up. It calls reportPartition after each partition. What fails to copy is left to the catch-up.
+// catch-up. What fails to copy is left to the catch-up.
 // It returns the servers whose own failure ended their copy.
-func (r *Replicator) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPartition func()) (failed []cluster.Server) {
+func (r *Replicator) CopyAhead(clusterMap *cluster.Map, joins []Join, options CopyAheadOptions) (failed []cluster.Server) {
+	checkCancellation := func() error {
+		if options.IsCanceled != nil && options.IsCanceled() {
+			return context.Canceled
+		}
+		return nil
+	}
 	slots := task.NewSemaphore(r.env, maxScanCount)
 	_ = task.RunEach(slots, joins, func(join Join) error {
 		copier := r.NewCopier(clusterMap, join.Server)
 		defer copier.Close()
+		copier.AgentShare = 1 / float64(max(1, options.AgentCount))
 		err := task.RunEach(copier.ScanSlots, join.Partitions, func(partition uint32) error {
-			defer reportPartition()
-			return copier.CopyMissedRecords(partition, CopySteps{CopyByVote: copier.CopyDifference})
+			if options.ReportPartition != nil {
+				defer options.ReportPartition()
+			}
+			return copier.CopyMissedRecords(partition, CopySteps{BeforeCopy: checkCancellation, CopyByVote: copier.CopyDifference})
 		})
 		if errors.Is(err, ErrTargetFailed) {
 			failed = append(failed, join.Server)
