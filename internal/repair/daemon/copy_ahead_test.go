@@ -18,16 +18,17 @@ func TestAgentCopiesAheadOnlyForAnAdministrator(t *testing.T) {
 	_, err := f.openClient(f.ClientConfigPath()).Put(t.Context(), "key", []byte("value"))
 	f.requireSuccess(err)
 	added := f.startNewServer("s10", "site-10")
+	joining := cluster.Server{ID: added.ID, Site: added.Site, Address: added.Address}
 	connection, admin := f.connectAdmin()
 	pollJob := func(job agent.CopyJob) (progress agent.CopyProgress, err error) {
 		connection.RunTask(func() {
-			scan.NewReplicator(connection).ExchangeMaps([]cluster.Server{f.Servers[0].Server, added.Server})
+			scan.NewReplicator(connection).ExchangeMaps([]cluster.Server{connection.Store().Map().Servers[0], joining})
 			job.Map = connection.Store().Map().ID()
 			progress, err = connection.PollCopyJob(admin.RepairAgents[0], job)
 		})
 		return progress, err
 	}
-	job := agent.CopyJob{Joins: []scan.Join{{Server: added.Server, Partitions: []uint32{0}}}}
+	job := agent.CopyJob{Joins: []scan.Join{{Server: joining, Partitions: []uint32{0}}}}
 	f.waitUntil(func() error {
 		progress, err := pollJob(job)
 		if err == nil && progress.IsFinished && len(progress.FailedIDs) == 0 {
@@ -42,7 +43,7 @@ func TestAgentCopiesAheadOnlyForAnAdministrator(t *testing.T) {
 		t.Error("the new server has no record")
 	}
 
-	_, err = pollJob(agent.CopyJob{ID: job.ID + 1, Joins: []scan.Join{{Server: added.Server, Partitions: []uint32{1}}}})
+	_, err = pollJob(agent.CopyJob{ID: job.ID + 1, Joins: []scan.Join{{Server: joining, Partitions: []uint32{1}}}})
 	if err == nil || !strings.Contains(err.Error(), "partition is 1") {
 		t.Errorf("a job for a partition that does not exist returned %v", err)
 	}
