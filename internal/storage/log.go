@@ -44,6 +44,7 @@ type Log struct {
 	retainedBytes    int64                      // as last passed to Maintain
 	syncedIndexBytes int64                      // of the head's index file
 	segments         atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.
+	manifestPosition atomic.Pointer[Position]   // the directory ID and the generation of manifest
 
 	syncMutex    sync.Mutex
 	spareBatch   []byte

@@ -112,13 +112,21 @@ func (l *Log) loadManifest() error {
 	if err != nil {
 		return err
 	}
+	var newest manifest
 	if len(copies) > 0 {
-		l.manifest = slices.MaxFunc(copies, func(a, b manifest) int { return cmp.Compare(a.generation, b.generation) })
+		newest = slices.MaxFunc(copies, func(a, b manifest) int { return cmp.Compare(a.generation, b.generation) })
 	}
+	l.setManifest(newest)
 	if slices.ContainsFunc(copies, func(m manifest) bool { return m.formatVersion > 1 && m.directoryID != l.manifest.directoryID }) {
 		l.recovery.loss = fmt.Errorf("%w: %s and %s belong to different directories", ErrCorrupt, manifestNames[0], manifestNames[1])
 	}
 	return nil
+}
+
+// setManifest requires that saved is durable.
+func (l *Log) setManifest(saved manifest) {
+	l.manifest = saved
+	l.manifestPosition.Store(&Position{DirectoryID: saved.directoryID, Generation: saved.generation})
 }
 
 // findChangedManifest returns the name of a copy that differs from l.manifest, or "". The caller holds manifestMutex.
@@ -203,7 +211,8 @@ func (l *Log) saveSegments(segments []*segment) error {
 	if err := l.writeManifest(encodeManifest(next)); err != nil {
 		return l.recordFailure(err)
 	}
-	l.manifest, l.stagedMetadata = next, nil
+	l.setManifest(next)
+	l.stagedMetadata = nil
 	l.segments.Store(&segments)
 	return nil
 }

@@ -79,6 +79,8 @@ func (l *Log) DiscardUnreadableTails() {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	for _, s := range *l.segments.Load() {
-		s.lengthWithTail = 0
+		if s.lengthWithTail != 0 { // GetPosition reads that of the head, which is 0, without a lock.
+			s.lengthWithTail = 0
+		}
 	}
 }

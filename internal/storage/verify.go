@@ -57,11 +57,10 @@ func (l *Log) verifySize(s *segment, suffix string, minBytes int64) error {
 // Position says how much a log has made durable. The zero Position precedes that of every directory.
 type Position wire.LogPosition
 
-// GetPosition may also be called after a failure and after Close.
+// GetPosition takes no lock, because manifestMutex is held across fsyncs. Each field is durable before it is visible.
+// It may also be called after a failure and after Close.
 func (l *Log) GetPosition() Position {
-	l.manifestMutex.Lock()
-	defer l.manifestMutex.Unlock()
-	position := Position{DirectoryID: l.manifest.directoryID, Generation: l.manifest.generation}
+	position := *l.manifestPosition.Load()
 	if segments := *l.segments.Load(); len(segments) > 0 {
 		last := segments[len(segments)-1]
 		position.Segment, position.Length = last.number, cmp.Or(last.lengthWithTail, last.length.Load())

@@ -78,7 +78,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row verdict.SummaryRow,
 		rule.FollowsRecovery = p.ClusterMap.Recovery.RecoveredEpoch != 0
 		pager.Rule = rule
 		// A target with few records has a short listing, or lacks most records.
-		pager.ComparesSketches = int(own.RecordCount) >= p.PageSize/32
+		pager.ComparesSketches = int(own.RecordCount) >= p.PageSize/16
 		if rule.AllowsRecovering || p.catchUp.isSinglePass { // No later pass has more sources.
 			pager.GracePeriod = activeSourceTimeout
 		}

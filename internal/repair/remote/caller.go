@@ -46,6 +46,9 @@ type Caller struct {
 
 	// CheckReply, if set, may turn a valid reply into a failure.
 	CheckReply func(cluster.Server, *wire.Reply) error
+	// IsTarget, if set, reports that a copy to the server is in progress. That server gets its requests even while
+	// it is silent, because no other can replace it, and a slow disk makes it silent in each fsync of its manifest.
+	IsTarget func(serverID string) bool
 }
 
 // NewCaller returns a Caller over env.
@@ -115,7 +118,8 @@ func (c *Caller) Send(server cluster.Server, request *wire.Request, done func(*w
 		}
 		done(reply, err)
 	}
-	isThrottled := c.isSilent(peer, now) && peer.outstandingCount >= maxSilentOutstandingCount && request.Kind != wire.KindStatus
+	isRequired := request.Kind == wire.KindStatus || (c.IsTarget != nil && c.IsTarget(server.ID))
+	isThrottled := !isRequired && c.isSilent(peer, now) && peer.outstandingCount >= maxSilentOutstandingCount
 	if isThrottled || peer.outstandingCount >= maxOutstandingCount {
 		finish(nil, errUnresponsive)
 		return

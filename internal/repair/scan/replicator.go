@@ -33,5 +33,7 @@ type targetLoad struct {
 
 // NewReplicator returns a Replicator over env.
 func NewReplicator(env remote.Environment) *Replicator {
-	return &Replicator{Caller: remote.NewCaller(env), env: env, PageSize: DefaultPageSize, targets: map[string]*targetLoad{}}
+	r := &Replicator{Caller: remote.NewCaller(env), env: env, PageSize: DefaultPageSize, targets: map[string]*targetLoad{}}
+	r.IsTarget = func(serverID string) bool { return r.targets[serverID] != nil && r.targets[serverID].copierCount > 0 }
+	return r
 }
