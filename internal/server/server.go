@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,9 @@ type server struct {
 	syncRequests chan struct{}
 }
 
+// maxReplayWorkerCount workers apply the entries of the log faster than one goroutine reads them.
+const maxReplayWorkerCount = 4
+
 // Run serves until ctx ends, and then closes every connection and the storage. It returns nil after a clean shutdown.
 func Run(ctx context.Context, configuration config.Server, options Options) (err error) {
 	credentials, store, err := configuration.Open()
@@ -82,6 +86,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 		BootstrapRevocations: store.Revocations(),
 		PublicKey:            store.PublicKey(),
 		Logger:               s.logger,
+		ReplayWorkerCount:    min(runtime.GOMAXPROCS(0), maxReplayWorkerCount),
 	}
 	if err := s.openReplica(ctx); err != nil {
 		return err

@@ -13,6 +13,18 @@ func init() {
 			Old: "scan.applyIndex(index, expectedLength)", New: "",
 		},
 		{
+			Name: "replay-commits-another-version", File: "internal/protocol/replica/index_builder.go",
+			Old: " && entry.Version == held.Version", New: "", Test: "TestIndexBuilderEqualsAReplayInLogOrder",
+		},
+		{
+			Name: "replay-merges-two-epochs", File: "internal/protocol/replica/index_builder.go",
+			Old: " && entry.Epoch == held.Epoch", New: "", Test: "TestIndexBuilderEqualsAReplayInLogOrder",
+		},
+		{
+			Name: "replay-reorders-a-record", File: "internal/protocol/replica/index_builder.go",
+			Old: "if isSameRecord || (", New: "if (", Test: "TestIndexBuilderEqualsAReplayInLogOrder",
+		},
+		{
 			Name: "damaged-value-leaves-partition-complete", File: "internal/protocol/replica/discard.go", Test: "TestEveryBlockFaultIsDetectedConfinedAndRepaired",
 			Old: "p.markIncomplete()\n\t\tunused", New: "unused",
 		},

@@ -24,3 +24,30 @@ func TestStatusReportsASyncThatDoesNotFinish(t *testing.T) {
 	f.store(newWrite(1, 1))
 	requireEqual(t, "StorageFailed after 3 s, after 6 s and after the sync", append(reports, isFailed()), []bool{false, true, false})
 }
+
+// Maintenance syncs the index file after every write, and each file of a new segment.
+func TestStatusDoesNotWaitForTheSyncsOfMaintenance(t *testing.T) {
+	options, disk := newOptions(t), memfs.New()
+	options.FS = disk
+	f := startFixture(t, options)
+	f.store(newWriteWithValue(1, 1, make([]byte, options.SegmentBytes)))
+	syncCount, previous := 0, f.getPosition().Current
+	disk.SetFault(func(operation memfs.Operation, name string) error {
+		if operation != memfs.OperationSync {
+			return nil
+		}
+		syncCount++
+		answered := make(chan wire.LogPosition, 1)
+		go func() { answered <- f.getPosition().Current }()
+		select {
+		case position := <-answered:
+			requireEqual(t, "the position has fallen", position.IsBehind(previous), false)
+			previous = position
+		case <-time.After(30 * time.Second):
+			t.Errorf("Status waits for the sync of %s", name)
+		}
+		return nil
+	})
+	requireNoError(t, f.Maintain(f.now))
+	requireEqual(t, "a rotation has synced its files", syncCount > 4, true)
+}
