@@ -54,6 +54,8 @@ type Peer struct {
 	isUploading    atomic.Bool     // likewise; see Attempt.IsBehindUpload
 	timerCallbacks sync.WaitGroup
 
+	latestInspection atomic.Pointer[wire.Inspection] // written under mutex and read without it
+
 	mutex         sync.Mutex // acquired before the Link's locks
 	calls         callTable
 	waitingCount  int32

@@ -50,6 +50,9 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 			r.acceptReplyLocked(now, c)
 		}
 	}
+	if isExpected {
+		r.recordInspectionLocked(reply.LatestInspection)
+	}
 	r.recordInputLocked(now)
 	r.mutex.Unlock()
 	if isExpected && handler != nil {

@@ -22,7 +22,6 @@ type server struct {
 	excludedUntil         atomic.Int64 // set when the server is proven to have lied
 	nextExchangeAt        atomic.Int64
 	nextAuditAt           atomic.Int64
-	latestInspection      atomic.Pointer[wire.Inspection]
 
 	replyCount, laggingCount atomic.Uint64
 	forgeryCounts            [len(wire.ForgeryCounts{})]atomic.Uint64

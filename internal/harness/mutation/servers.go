@@ -1,12 +1,16 @@
 package mutation
 
-import "pickett.example/maskstore/internal/harness/simulation"
+import (
+	"cmp"
+
+	"pickett.example/maskstore/internal/harness/simulation"
+)
 
 // These mutations break what a server must remember and report for its promises to hold.
 func init() {
 	for _, m := range serverMutations {
 		m.File = "internal/protocol/" + m.File
-		m.TestPackage = replicaPackage
+		m.TestPackage = cmp.Or(m.TestPackage, replicaPackage)
 		m.Ballots = simulation.BallotsFromStart
 		sourceMutations = append(sourceMutations, m)
 	}

@@ -12,9 +12,8 @@ import (
 
 // InspectionCache keeps each member's latest inspection from one operation to the next, which saves rounds.
 type InspectionCache interface {
-	// GetInspection returns any inspection that SetInspection has received for the same server, or the zero value.
+	// GetInspection returns any inspection that the same server has reported before the call, or the zero value.
 	GetInspection(member int) wire.Inspection
-	SetInspection(member int, latest wire.Inspection)
 }
 
 // memberInspections are the latest inspections that one member has reported.
@@ -51,10 +50,8 @@ func (o *operation) loadInspections() {
 func (o *operation) recordInspections(request *sentRequest, reply *wire.Reply) {
 	member := request.member
 	known := &o.inspections[member]
-	if latest := reply.LatestInspection; latest.OpeningID != known.latest.OpeningID || latest.Number > known.latest.Number {
-		if known.latest = latest; o.group.Inspections != nil {
-			o.group.Inspections.SetInspection(member, latest)
-		}
+	if reply.LatestInspection.Succeeds(known.latest) {
+		known.latest = reply.LatestInspection
 	}
 	if reply.LatestInspection.OpeningID != 0 {
 		o.reporting.Add(member)
@@ -96,7 +93,7 @@ func (o *operation) restartInspectedWindow(c *candidate) {
 }
 
 // awaitsSubstitutes waits for the members that could take the place of the disqualified holders of c. A new window
-// costs a round and discards their replies, so the wait lasts until the next hedge or retry, and at least half a round.
+// costs a round and discards their replies, so the wait lasts until they are overdue, and at least half a round.
 func (o *operation) awaitsSubstitutes(c *candidate, counted quorum.Set) bool {
 	expected := counted
 	for member := range (c.requested.outstanding &^ o.window.inspected &^ o.group.Plan.Silent).All {
@@ -108,7 +105,7 @@ func (o *operation) awaitsSubstitutes(c *candidate, counted quorum.Set) bool {
 		return false
 	}
 	if o.window.substitutesDueAt == 0 {
-		o.window.substitutesDueAt = max(o.now+o.group.Plan.HedgeDelay/2, o.nextTick)
+		o.window.substitutesDueAt = max(o.now+o.group.Plan.HedgeDelay/2, o.ackWindowStart+o.group.Plan.HedgeDelay)
 	}
 	return o.isPostponed(o.window.substitutesDueAt)
 }

@@ -67,8 +67,6 @@ type knownInspections struct{ latest wire.Inspection }
 
 func (k *knownInspections) GetInspection(int) wire.Inspection { return k.latest }
 
-func (k *knownInspections) SetInspection(_ int, latest wire.Inspection) { k.latest = latest }
-
 func TestOnlyInspectionsFromBeforeTheFirstStoreArePrior(t *testing.T) {
 	first := wire.Inspection{OpeningID: 1, Number: 1}
 	startNewStore := func(isNew bool) *fixture {

@@ -129,7 +129,9 @@ func (r *Read) sendWriteBack() {
 
 // awaitsFollowUps reports whether follow-ups may still save the write-back of c. A member with a truncated page sends none.
 func (r *Read) awaitsFollowUps(c *candidate) bool {
-	if disqualified := c.holders &^ c.recentHolders; (r.reported&^disqualified).Len() < r.thresholds.WriteQuorum && disqualified != 0 {
+	disqualified := c.holders &^ c.recentHolders
+	expected := r.reported | (r.awaited &^ r.group.Plan.Silent)
+	if disqualified != 0 && (expected&^disqualified).Len() < r.thresholds.WriteQuorum {
 		return false // Only a Commit could still save it, and the replies of the next round report that too.
 	}
 	return !r.isInWriteBurst() && r.isPostponed(r.startedAt+r.group.Plan.FollowUpDelay)

@@ -10,6 +10,11 @@ type Inspection struct {
 // FirstInspectionNumber stands for every inspection before the server opened its data directory.
 const FirstInspectionNumber = 1
 
+// Succeeds reports whether i, which a server has just reported, should replace known.
+func (i Inspection) Succeeds(known Inspection) bool {
+	return i.OpeningID != 0 && (i.OpeningID != known.OpeningID || i.Number > known.Number)
+}
+
 // IsInspectedAfter reports whether an inspection after known may have missed the versions that r shows.
 func (r *Reply) IsInspectedAfter(known Inspection) bool {
 	return r.MissedByNumber != 0 && (known.OpeningID != r.LatestInspection.OpeningID || known.Number < r.MissedByNumber)
