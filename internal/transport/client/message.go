@@ -52,8 +52,9 @@ type message struct {
 	firstOffset              int // see linkBacklog
 	earlierDeliveredBytes    int // linkBacklog.deliveredBytes at the first transmission
 	backlog                  backlogEntry
-	probe                    *message    // has followed this large Store; nil if none has
-	retries                  *rpc.Budget // has paid for a transmission; nil if none has
+	probe                    *message      // has followed this large Store; nil if none has
+	overtakenAt              time.Duration // when the probe was first found answered, or 0
+	retries                  *rpc.Budget   // has paid for a transmission; nil if none has
 }
 
 func (r *route) newMessageLocked(now time.Duration) *message {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,7 +20,9 @@ const (
 	// smallMessageBytes are lost for more than b servers within largeLossInterval, such messages use TLS for limitTime.
 	smallMessageBytes = 5 << 10
 	largeLossInterval = time.Second
-	limitTime         = time.Minute
+	// syncMargin is how long after its probe's reply a Store's acknowledgement may still arrive.
+	syncMargin = 5 * time.Millisecond
+	limitTime  = time.Minute
 	// maxRequestOverheadBytes exceeds the frame of any record request without its value.
 	maxRequestOverheadBytes = 1200
 )
@@ -68,6 +71,9 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	dueAt, isOvertaken := m.repeatAfter+timeout, r.lastAnsweredSentAt > m.repeatAfter
 	if !isOvertaken {
 		dueAt = max(dueAt, r.lastReplyAt+timeout)
+	} else if m.probe != nil { // A probe directly behind m overtakes its fsync.
+		m.overtakenAt = cmp.Or(m.overtakenAt, now)
+		dueAt = max(dueAt, m.overtakenAt+syncMargin)
 	}
 	if len(m.payload) > smallMessageBytes && m.kind == wire.KindStore && m.probe == nil && repetition.StallsAt != 0 && r.isUsable.Load() {
 		// A probe queues behind m, so it waits only for the disk and the margin. It precedes the repetitions that refill the queue.
