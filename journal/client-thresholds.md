@@ -163,7 +163,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `hedgeInterval` | `TestHedgeMarginFollowsTheShareOfHedgedReads` | Without the margin, [ticks took 45% of the CPU](request-plan.md#what-failed). |
 | `maxHedgeMargin` | `TestBusyClientHedgesSoonAfterAPeriodOfJitter` | At most 100 ms, 519 |
 | `collectionDelay` | `TestAuditHearsTheFarthestMember` | |
-| `followUpMargin` | `TestFollowUpsAfterAnFsyncSaveTheWriteBack` | 0 Stores, 4 |
+| `syncMargin` | `TestFollowUpsAfterAnFsyncSaveTheWriteBack` | 0 Stores, 4 |
 | `minFollowUpRoundTrip` | A measurement in [one-machine-speed.md](one-machine-speed.md#33000-operationss-and-the-peak), one run each | A read p99 of 9.7 ms, 18.4 |
 | `supersededCommitInterval` | `TestSomeReadsCommitASupersededVersion` | 5 to 50 Commits for 200 reads. It is 155 at 1, and 0 at infinity. |
 | `contentionMemory` | `TestContendedRecordIsReadFromEveryMember` | [A peak p99 of 108 and 105 ms, or 114 and 122](request-plan.md#measurements) |

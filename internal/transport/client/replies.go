@@ -169,8 +169,10 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 	} else if body[0] == control.KindProbe && m.isProbe() {
 		m.removeLocked()
 		r.handleProbeReplyLocked(now)
+		// A probe that has waited in a queue may have arrived directly behind its Store. Repeat then allows for the fsync.
+		isTimely := now-m.sentAt[transmission] <= r.receiver.Health().GetTimeout()
 		for _, store := range r.listWaitingMessages() {
-			if store.probe == m && store.recordLossLocked(now, false) {
+			if store.probe == m && isTimely && store.recordLossLocked(now, false) {
 				store.moveLocked(now, true)
 			}
 		}
