@@ -29,13 +29,13 @@ func init() {
 		},
 		{
 			Name: "removal-skips-the-wait", File: agentFile,
-			Old: "task.Sleep(a.env, scan.CatchUpDelay)", New: "",
-			Test: "TestSlowWriterCountsNoMarkedCopy",
+			Old: "task.Sleep(a.env, scan.CatchUpDelay)", New: "_ = scan.CatchUpDelay",
+			Test: "TestRemoveFollowsItsMarkAfterAnAcknowledgementWindow", NeedsSchedule: true,
 		},
 		{
 			Name: "removal-skips-the-second-vote", File: agentFile,
 			Old: "page, err := pager.ReadPage()", New: "page, err := &verdict.Comparison{Excluded: []verdict.ExcludedVersions{r.ExcludedVersions}}, error(nil)",
-			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved",
+			Test: "TestWriteThatCompletesJustBeforeTheMarkIsNotRemoved",
 		},
 		{
 			Name: "removal-exclusions", File: "internal/repair/verdict/exclusion.go",

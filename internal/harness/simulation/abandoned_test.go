@@ -6,6 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
 )
@@ -65,8 +66,11 @@ func newRemovalScript(t *testing.T) *removalScript {
 // completeByRead returns the abandoned write to a reader, which stores it on exactly a write quorum.
 func (s *removalScript) completeByRead() {
 	s.t.Helper()
-	hidden := s.interruptLink(dropMessage, link{to: s.lagging})
-	s.requireRead(s.abandoned)
+	hidden, reader := s.interruptLink(dropMessage, link{to: s.lagging}), s.addClient()
+	// A client that knows no member's latest inspection would not count the pages at all.
+	s.waitForResult(reader.newRead(s.records[1], register.ReadOptions{}).start(0))
+	actual := s.waitForResult(s.startRead(reader))
+	s.require(actual.ETag() == s.abandoned.ETag(), "the read returned %v, expected %v", actual, s.abandoned)
 	s.removeRule(hidden)
 }
 
@@ -179,6 +183,30 @@ func TestWriteThatCompletesJustAfterTheMarkIsNotRemoved(t *testing.T) {
 			s.requireNever("the write was removed", func() bool { return s.counts[CountRemovedVersions] > 0 })
 		})
 	}
+}
+
+// Inspections alone protect the writers in these scripts, so this test measures the wait itself.
+func TestRemoveFollowsItsMarkAfterAnAcknowledgementWindow(t *testing.T) {
+	s := newScript(t)
+	s.writePartially(s.holders[0])
+	marks, removes := s.collectReplies(s.holders[0], wire.KindMark), s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindRemove}})
+	s.startRemovingAgent()
+	s.waitUntil("the write is marked", func() bool { return len(*marks) > 0 })
+	markedAt := s.now
+	s.waitUntil("the agent has sent a Remove", func() bool { return len(removes.held) > 0 })
+	s.require(s.now-markedAt > quorum.AckWindow, "the Remove came %v after the Mark, expected more than %v", s.now-markedAt, quorum.AckWindow)
+}
+
+func TestWriteThatCompletesJustBeforeTheMarkIsNotRemoved(t *testing.T) {
+	s := newScript(t)
+	write, stores := s.startStalledWrite()
+	marks := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindMark}})
+	s.interruptLink(refuseMessage, link{from: s.startRemovingAgent(), kinds: []wire.Kind{wire.KindStore}})
+	s.waitUntil("the agent has sent a Mark", func() bool { return len(marks.held) > 0 })
+	s.removeRule(stores)
+	s.waitForResult(write)
+	s.removeRule(marks)
+	s.requireNever("the write was removed", func() bool { return s.counts[CountRemovedVersions] > 0 })
 }
 
 func TestVersionOfAnUndecidedRecordIsNotRemoved(t *testing.T) {
