@@ -21,7 +21,7 @@ with its groups. /readyz on monitor_listen reports when that is done.`,
 			if err != nil {
 				return err
 			}
-			return server.Run(command.Context(), configuration, server.Options{Logger: isolateDaemon(command), TuneCollector: true})
+			return server.Run(command.Context(), configuration, server.Options{Logger: isolateDaemon(command), OwnsProcess: true})
 		},
 	}
 	addConfigFlag(command, "server.toml")

@@ -32,6 +32,9 @@ import (
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.
 const connectionCheckInterval = 5 * time.Second
 
+// sleepingLoopCount counts the loops that keep a processor while a busy server waits: the socket's and the group commit's.
+const sleepingLoopCount = 2
+
 // Options holds the optional arguments of Run.
 type Options struct {
 	// ManifestReadTimeout is how long an opening retries an unreadable manifest before it replaces it. The default is 5 minutes.
@@ -39,8 +42,8 @@ type Options struct {
 	Logger              *slog.Logger
 	// WrapHandler returns the handler to use instead of next, which passes requests to the replica.
 	WrapHandler func(next transportserver.Handler) transportserver.Handler
-	// TuneCollector lets the server set the garbage collector's target for the whole process, unless GOGC is set.
-	TuneCollector bool
+	// OwnsProcess lets the server raise GOMAXPROCS, and set the garbage collector's target unless GOGC is set.
+	OwnsProcess bool
 	// OnListen is called once the server accepts connections.
 	OnListen func(address net.Addr)
 	// ConfigureReplica may change the replica's options, such as its engine, before each Open.
@@ -120,6 +123,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	if err != nil {
 		return err
 	}
+	coreCount := runtime.GOMAXPROCS(0)
 	handler := transportserver.Handler(s.handleRequest)
 	if s.options.WrapHandler != nil {
 		handler = s.options.WrapHandler(handler)
@@ -129,12 +133,17 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		Handler:          handler,
 		PacketConn:       packetConn,
 		Keyring:          keyring,
+		MaxReceiverCount: coreCount,
 		OnGrant:          rotateAfterReload,
 		OnBatchEnd:       s.requestSync,
 		IsRejected:       func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
 		Logger:           s.logger,
 		IsStoreBudgetLow: func() bool { return s.replica.Load().IsStoreBudgetLow() },
 	})
+	if s.options.OwnsProcess {
+		runtime.GOMAXPROCS(coreCount + sleepingLoopCount)
+		defer runtime.GOMAXPROCS(coreCount)
+	}
 	s.logger.Info("listening", "address", netListener.Addr(), "epoch", s.replica.Load().Map().Epoch)
 	if s.options.OnListen != nil {
 		s.options.OnListen(netListener.Addr())
@@ -153,7 +162,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		}
 		return nil
 	})
-	if s.options.TuneCollector && os.Getenv("GOGC") == "" {
+	if s.options.OwnsProcess && os.Getenv("GOGC") == "" {
 		group.Go(func() error { tuneCollector(ctx); return nil })
 	}
 	return group.Wait()

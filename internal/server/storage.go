@@ -16,9 +16,6 @@ import (
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
-	// minSyncInterval separates the starts of group commits, so it never delays a Store on an
-	// idle server. On a busy one, fewer syncs lower the tail latency; see journal/storage-engine.md.
-	minSyncInterval = time.Millisecond
 	// The delay before the storage is reopened doubles while it fails again within stableStorageTime.
 	minReopenDelay    = 100 * time.Millisecond
 	maxReopenDelay    = 5 * time.Second
@@ -94,37 +91,6 @@ func (s *server) runReplica(ctx context.Context, current *replica.Replica) error
 	group.Go(func() error { return s.runGroupCommit(ctx, current) })
 	group.Go(func() error { return s.runMaintenance(ctx, current) })
 	return group.Wait()
-}
-
-// requestSync runs after each read batch, so that all Stores of a batch share one fsync.
-func (s *server) requestSync() {
-	if s.replica.Load().NeedsSync() {
-		select {
-		case s.syncRequests <- struct{}{}:
-		default:
-		}
-	}
-}
-
-func (s *server) runGroupCommit(ctx context.Context, current *replica.Replica) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.syncRequests:
-		}
-		if !current.NeedsSync() {
-			continue
-		}
-		startedAt := clock.Now()
-		err := current.Sync(startedAt)
-		s.metrics.syncDuration.Observe((clock.Now() - startedAt).Seconds())
-		s.listener.FlushReplies()
-		if err != nil {
-			return err
-		}
-		time.Sleep(minSyncInterval - (clock.Now() - startedAt))
-	}
 }
 
 func (s *server) runMaintenance(ctx context.Context, current *replica.Replica) error {

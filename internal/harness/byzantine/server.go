@@ -68,8 +68,8 @@ func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool
 			return
 		}
 		stopped <- server.Run(serverContext, options.Config, server.Options{
-			Logger:        options.Logger,
-			TuneCollector: true,
+			Logger:      options.Logger,
+			OwnsProcess: true,
 			WrapHandler: func(next transportserver.Handler) transportserver.Handler {
 				return wrapHandler(options.Liar, slow, next)
 			},

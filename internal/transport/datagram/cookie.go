@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"math"
 	"math/big"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -84,12 +86,16 @@ func (k *CookieKey) SealCookie(session Session) []byte {
 	return k.aead.sealPlaintext(slices.Clone(k.Prefix), plaintext, nil)
 }
 
+var cookieBufferPool = sync.Pool{New: func() any { return new([MaxCookieBytes]byte) }}
+
 func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 	sealed, hasPrefix := bytes.CutPrefix(cookie, k.Prefix)
 	if !hasPrefix {
 		return Session{}, false
 	}
-	plaintext, err := k.aead.openCiphertext(nil, sealed, nil)
+	buffer := cookieBufferPool.Get().(*[MaxCookieBytes]byte)
+	defer cookieBufferPool.Put(buffer)
+	plaintext, err := k.aead.openCiphertext(buffer[:0], sealed, nil)
 	if err != nil || len(plaintext) < cookieFixedBytes {
 		return Session{}, false
 	}
@@ -99,7 +105,10 @@ func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 		return Session{}, false
 	}
 	address, _ := netip.AddrFromSlice(plaintext[cookieFixedBytes:serialStart])
-	id, fields, _ := strings.Cut(string(plaintext[namesStart:]), fieldSeparator)
+	// One allocation holds all three strings.
+	serial := formatSerial(make([]byte, 0, 256), plaintext[serialStart:namesStart])
+	text := string(append(serial, plaintext[namesStart:]...))
+	id, fields, _ := strings.Cut(text[len(serial):], fieldSeparator)
 	site, keyHashField, _ := strings.Cut(fields, fieldSeparator)
 	var keyHash pki.KeyHash
 	var postdatedTo time.Time
@@ -110,9 +119,17 @@ func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 		return time.Unix(int64(binary.BigEndian.Uint32(plaintext[offset:])), 0).UTC()
 	}
 	return Session{Keys: Keys(plaintext), Address: address, Client: pki.Identity{
-		Role: pki.RoleClient, Serial: new(big.Int).SetBytes(plaintext[serialStart:namesStart]).Text(16), ID: id, Site: site,
+		Role: pki.RoleClient, Serial: text[:len(serial)], ID: id, Site: site,
 		NotBefore: getTime(len(Keys{})), NotAfter: getTime(len(Keys{}) + 4), KeyHash: keyHash, PostdatedTo: postdatedTo,
 	}}, true
+}
+
+// formatSerial writes number to the empty buffer, in hexadecimal without a leading zero.
+func formatSerial(buffer, number []byte) []byte {
+	if len(number) == 0 {
+		return append(buffer, '0')
+	}
+	return bytes.TrimPrefix(hex.AppendEncode(buffer, number), []byte("0"))
 }
 
 type keyFile struct {

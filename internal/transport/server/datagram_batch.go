@@ -33,6 +33,7 @@ type parsedRequest struct {
 // Several may share a server, and get any of a message's fragments.
 type datagramBatch struct {
 	server *DatagramServer
+	load   loadMeter
 
 	plaintext [datagram.MaxBytes]byte
 	requests  []parsedRequest // of the current message
@@ -67,6 +68,7 @@ func (b *datagramBatch) HandleDatagram(data []byte, path udp.Path) {
 		receivedAt: s.clock.Now(), replyLimit: min(cmp.Or(fragment.ReplyLimit, math.MaxInt), datagram.MaxPayloadBytes),
 	}
 	b.responders = append(b.responders, r)
+	b.load.addDatagram(r.receivedAt, session.number)
 	b.handleFragment(r, fragment, s.options.Keyring.GetMessageTime(now, r.receivedAt)-fragment.Time)
 }
 
@@ -80,6 +82,11 @@ func (b *datagramBatch) EndBatch() {
 	clear(b.responders)
 	b.responders = b.responders[:0]
 	s.flushReplies()
+}
+
+// GetPollInterval implements udp.PacedHandler.
+func (b *datagramBatch) GetPollInterval() time.Duration {
+	return b.load.getPollInterval(b.server.clock.Now())
 }
 
 func (b *datagramBatch) handleFragment(r *datagramResponder, fragment datagram.Fragment, age time.Duration) {

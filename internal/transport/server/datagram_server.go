@@ -61,7 +61,7 @@ type Environment struct {
 type DatagramServer struct {
 	*pipeline
 	environment Environment
-	batch       *datagramBatch // that of HandleDatagram
+	batch       *datagramBatch // the first one
 
 	seed      uint64
 	sessions  []atomic.Pointer[cachedSession]
@@ -93,6 +93,8 @@ func newDatagramServer(p *pipeline, environment Environment) *DatagramServer {
 	s.batch = &datagramBatch{server: s}
 	return s
 }
+
+func (s *DatagramServer) newBatch() udp.BatchHandler { return &datagramBatch{server: s} }
 
 // FillGrant sets the times of grant, and a cookie that holds session.
 func (s *DatagramServer) FillGrant(grant *control.Grant, session datagram.Session) {

@@ -43,6 +43,8 @@ type ListenerOptions struct {
 	// PacketConn and Keyring, if both are set, let the Listener serve datagrams. It owns PacketConn.
 	PacketConn net.PacketConn
 	Keyring    *datagram.Keyring
+	// MaxReceiverCount bounds the goroutines that read PacketConn at once. The default is 1.
+	MaxReceiverCount int
 	// OnGrant, if set, is called before each grant, so that it can replace a cookie key that must not be used any more.
 	OnGrant func()
 	// OnBatchEnd, if set, is called after the Handler calls of one read.
@@ -61,8 +63,8 @@ type ListenerOptions struct {
 type Listener struct {
 	*pipeline
 	netListener   net.Listener
-	socket        *udp.Socket     // nil without a PacketConn
-	datagrams     *DatagramServer // likewise
+	socket        udp.ServerSocket // nil without a PacketConn
+	datagrams     *DatagramServer  // likewise
 	handshakes    *handshakeLimiter
 	acceptedCount uint32 // owned by Serve
 
@@ -112,7 +114,7 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 	l.flushReplies = l.FlushReplies
 	l.startGoroutine = l.goroutines.Go
 	if options.PacketConn != nil {
-		l.socket = udp.NewSocket(options.PacketConn, socketBufferBytes)
+		l.socket = udp.NewServerSocket(options.PacketConn, socketBufferBytes)
 		l.datagrams = newDatagramServer(l.pipeline, Environment{
 			GetWallTime: time.Now, Random: rand.Uint64, Sender: l.socket,
 			SessionCacheSize: 1 << 10, ReplayCacheSize: 1 << 15,
@@ -125,7 +127,7 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 func (l *Listener) Serve(ctx context.Context) error {
 	defer l.shutDown()
 	if l.datagrams != nil {
-		l.goroutines.Go(func() { l.socket.Receive(l.datagrams.HandleDatagram, l.datagrams.EndBatch) })
+		l.goroutines.Go(func() { l.socket.Serve(l.datagrams.batch, l.datagrams.newBatch, max(l.options.MaxReceiverCount, 1)) })
 		defer l.socket.Close()
 	}
 	defer context.AfterFunc(ctx, func() { _ = l.netListener.Close() })()
@@ -245,6 +247,11 @@ func (l *Listener) FlushReplies() {
 		a.isUnflushed.Store(false)
 		a.Flush()
 	}
+}
+
+// IsBusy reports whether so many clients send datagrams that work should be collected in batches.
+func (l *Listener) IsBusy() bool {
+	return l.datagrams != nil && l.datagrams.batch.load.isBusy(clock.Now())
 }
 
 // CountConnections returns the number of established connections.

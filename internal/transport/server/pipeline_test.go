@@ -15,7 +15,7 @@ func TestUnauthorizedRequestReachesNoHandler(t *testing.T) {
 	request := &wire.Request{Kind: wire.KindList, ID: 1}
 	expected := wire.AppendReply(nil, &wire.Reply{Kind: wire.KindList, ID: 1, Status: wire.StatusForbidden})
 
-	conn := dialTLS(t, startServer(t, ListenerOptions{}).address) // Its Handler would answer with StatusOK.
+	conn := dialTLS(t, startServer(t).address) // Its Handler would answer with StatusOK.
 	must(conn.Write(wire.AppendRequest(nil, request)))
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(conn, actual); err != nil || !bytes.Equal(actual, expected) {

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +21,8 @@ const vectorLength = 32
 type rawSocket struct {
 	conn   syscall.RawConn
 	isIPv6 bool // such a socket also carries IPv4, with mapped addresses
+	// refusesSegments says that the kernel or the device cannot split a buffer into datagrams.
+	refusesSegments atomic.Bool
 }
 
 // messageHeader is the kernel's struct mmsghdr.
@@ -38,6 +39,7 @@ type messageSlot struct {
 		unix.Cmsghdr
 		info unix.Inet6Pktinfo // or an Inet4Pktinfo
 	}
+	_ segmentControl // space for one after control
 }
 
 // vector holds the arguments of one system call. A socket returns it to the pool before it waits.
@@ -54,14 +56,38 @@ type receiveVector struct {
 
 var (
 	sendVectorPool    = sync.Pool{New: func() any { return new(vector) }}
-	receiveVectorPool = sync.Pool{New: func() any {
-		v := new(receiveVector)
-		for index := range v.buffers {
-			v.setBuffer(index, v.buffers[index][:])
-		}
-		return v
-	}}
+	receiveVectorPool = sync.Pool{New: func() any { return newReceiveVector() }}
 )
+
+func newReceiveVector() *receiveVector {
+	v := new(receiveVector)
+	for index := range v.buffers {
+		v.setBuffer(index, v.buffers[index][:])
+	}
+	return v
+}
+
+// receive returns the number of datagrams that it has read. Fewer than vectorLength have emptied the socket.
+func (v *receiveVector) receive(descriptor uintptr) int {
+	for {
+		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&v.headers)), vectorLength, unix.MSG_DONTWAIT, 0, 0)
+		switch errno {
+		case 0:
+			return int(count)
+		case unix.EINTR:
+		default:
+			return 0
+		}
+	}
+}
+
+// visitDatagrams follows receive, and makes v ready for the next call.
+func (v *receiveVector) visitDatagrams(count int, visit func([]byte, Path)) {
+	for index := range count {
+		visit(v.buffers[index][:v.headers[index].byteCount], v.getPath(index))
+		v.setBuffer(index, v.buffers[index][:])
+	}
+}
 
 func newRawSocket(conn *net.UDPConn) *rawSocket {
 	rawConn, err := conn.SyscallConn()
@@ -71,9 +97,15 @@ func newRawSocket(conn *net.UDPConn) *rawSocket {
 	r := &rawSocket{conn: rawConn}
 	_ = rawConn.Control(func(descriptor uintptr) {
 		address, _ := unix.Getsockname(int(descriptor))
-		if _, r.isIPv6 = address.(*unix.SockaddrInet6); r.isIPv6 {
+		_, r.isIPv6 = address.(*unix.SockaddrInet6)
+		// A kernel without this option would ignore it in a message, and send one oversized datagram.
+		_, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT)
+		r.refusesSegments.Store(err != nil)
+		switch local, _ := conn.LocalAddr().(*net.UDPAddr); {
+		case !local.IP.IsUnspecified(): // Every reply leaves from that address.
+		case r.isIPv6:
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
-		} else {
+		default:
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 		}
 	})
@@ -137,41 +169,16 @@ func (r *rawSocket) receive(isClosed *atomic.Bool, handle func([]byte, Path), en
 		v := receiveVectorPool.Get().(*receiveVector)
 		defer receiveVectorPool.Put(v)
 		for !isClosed.Load() {
-			count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&v.headers)), vectorLength, 0, 0, 0)
-			if errno == unix.EINTR {
-				continue
-			} else if errno != 0 {
+			count := v.receive(descriptor)
+			if count == 0 {
 				return false
 			}
-			for index := range int(count) {
-				handle(v.buffers[index][:v.headers[index].byteCount], v.getPath(index))
-				v.setBuffer(index, v.buffers[index][:])
-			}
+			v.visitDatagrams(count, handle)
 			if endBatch(); count < vectorLength {
 				return false
 			}
 			runtime.Gosched() // A socket that never empties must not starve the other goroutines.
 		}
 		return true
-	})
-}
-
-func (r *rawSocket) send(batch *Batch) {
-	v := sendVectorPool.Get().(*vector)
-	defer sendVectorPool.Put(v)
-	_ = r.conn.Control(func(descriptor uintptr) {
-		for entries := range slices.Chunk(batch.entries, vectorLength) {
-			for index, entry := range entries {
-				v.setBuffer(index, batch.bytes[entry.start:entry.end])
-				v.setPath(index, entry.path, r.isIPv6)
-			}
-			for index := 0; index < len(entries); {
-				count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&v.headers[index])), uintptr(len(entries)-index), 0, 0, 0)
-				if errno != 0 {
-					count = 1 // The error concerns only the first datagram.
-				}
-				index += int(count)
-			}
-		}
 	})
 }

@@ -15,3 +15,5 @@ func newRawSocket(*net.UDPConn) *rawSocket { return nil }
 func (*rawSocket) receive(*atomic.Bool, func([]byte, Path), func()) {}
 
 func (*rawSocket) send(*Batch) {}
+
+func newPacedSocket(*Socket) ServerSocket { return nil }

@@ -1,0 +1,45 @@
+package udp
+
+import (
+	"net"
+	"time"
+)
+
+// BatchHandler takes the datagrams of one goroutine.
+type BatchHandler interface {
+	// HandleDatagram must not retain data.
+	HandleDatagram(data []byte, path Path)
+	// EndBatch follows the HandleDatagram calls of one read.
+	EndBatch()
+}
+
+// PacedHandler is the BatchHandler that runs whenever a socket has traffic.
+type PacedHandler interface {
+	BatchHandler
+	// GetPollInterval returns the least time between two reads, or 0 if each datagram should be read when it arrives.
+	GetPollInterval() time.Duration
+}
+
+// ServerSocket is a socket that many clients share. It is safe for concurrent use.
+type ServerSocket interface {
+	Sender
+	// Serve passes datagrams to first until the socket is closed. While first falls behind, further
+	// goroutines help it, each with a handler from newHandler, up to maxGoroutineCount in all.
+	Serve(first PacedHandler, newHandler func() BatchHandler, maxGoroutineCount int)
+	Close()
+}
+
+// NewServerSocket is like NewSocket. Only on Linux does the result pace its reads and use several goroutines.
+func NewServerSocket(conn net.PacketConn, bufferBytes int) ServerSocket {
+	socket := NewSocket(conn, bufferBytes)
+	if paced := newPacedSocket(socket); paced != nil {
+		return paced
+	}
+	return plainServerSocket{socket}
+}
+
+type plainServerSocket struct{ *Socket }
+
+func (s plainServerSocket) Serve(first PacedHandler, _ func() BatchHandler, _ int) {
+	s.Receive(first.HandleDatagram, first.EndBatch)
+}
