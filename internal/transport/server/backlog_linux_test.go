@@ -18,7 +18,7 @@ func TestConnectionThatWaitedInTheBacklogIsRefusedWithoutAHandshake(t *testing.T
 	defer conn.Close()
 	time.Sleep(maxBacklogTime + 100*time.Millisecond)
 
-	listener := serveListener(t, netListener, ListenerOptions{})
+	listener := serveListener(t, netListener)
 
 	// Connections are accepted in order, and a handshake would still be waiting for the first one's input.
 	requireReply(t, dialTLS(t, address))
@@ -38,7 +38,7 @@ func TestResumedServerStartsFewHandshakes(t *testing.T) {
 	}
 	time.Sleep(pauseTime + 100*time.Millisecond)
 
-	listener := serveListener(t, netListener, ListenerOptions{})
+	listener := serveListener(t, netListener)
 
 	// Connections are accepted in order. A handshake would wait for the last one's input, and so outlast this deadline.
 	last := conns[connectionCount-1]

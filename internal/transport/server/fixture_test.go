@@ -39,13 +39,13 @@ type testServer struct {
 	address string
 }
 
-func startServer(t *testing.T, options ListenerOptions) testServer {
-	return serveListener(t, must(net.Listen("tcp", "127.0.0.1:0")), options)
+func startServer(t *testing.T) testServer {
+	return serveListener(t, must(net.Listen("tcp", "127.0.0.1:0")))
 }
 
 // serveListener acknowledges every request until the test ends.
-func serveListener(t *testing.T, netListener net.Listener, options ListenerOptions) testServer {
-	options.TLSConfig = serverCredentials.NewServerTLSConfig(nil)
+func serveListener(t *testing.T, netListener net.Listener) testServer {
+	options := ListenerOptions{TLSConfig: serverCredentials.NewServerTLSConfig(nil)}
 	options.Handler = func(client Responder, request *wire.Request) {
 		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID})
 	}

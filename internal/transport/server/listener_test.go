@@ -15,7 +15,7 @@ import (
 
 func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, ListenerOptions{})
+	server := startServer(t)
 	idle := dialTLS(t, server.address)
 	requireReply(t, idle)
 	must(dialTLS(t, server.address).Write(wire.AppendRequest(nil, &wire.Request{Kind: wire.KindRead})[:10]))
@@ -40,7 +40,7 @@ func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
 
 func TestStalledHandshakesDoNotStarveOthers(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, ListenerOptions{})
+	server := startServer(t)
 	for range maxHandshakeCount + 50 {
 		conn := must(net.Dial("tcp", server.address))
 		defer conn.Close()
@@ -54,7 +54,7 @@ func TestStalledHandshakesDoNotStarveOthers(t *testing.T) {
 
 func TestServerEndsAnOverdueSession(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, ListenerOptions{})
+	server := startServer(t)
 	requireReply(t, dialTLS(t, server.address))
 	accepted := server.listConnections()[0]
 	for _, expected := range []bool{false, true} {
