@@ -168,7 +168,8 @@ func (s *pacedSocket) startHelper(descriptor uintptr) {
 			if r == nil {
 				r = &receiver{handler: s.newHandler(), vector: newReceiveVector()}
 			}
-			for !s.isClosed.Load() && s.handleBatch(descriptor, r) {
+			for isFull := true; isFull && !s.isClosed.Load(); {
+				isFull = s.handleBatch(descriptor, r)
 			}
 			s.idleHelpers <- r
 		})
