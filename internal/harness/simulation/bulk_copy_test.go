@@ -8,6 +8,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 const bulkRecordCount = 600
@@ -24,7 +25,8 @@ type bulkScript struct {
 func newBulkScript(t *testing.T) *bulkScript {
 	layout := topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 1}
 	s := &bulkScript{script: newScriptWithOptions(t, layout, Options{Ballots: BallotsFromStart}), requestCounts: map[wire.Kind]int{}}
-	s.liars, s.lagging, s.holders = s.servers[:2], s.servers[2:4], s.servers[4:10] // The copier prefers the first members.
+	group := s.getGroup(s.initialMap, 0)
+	s.liars, s.lagging, s.holders = group[:2], group[2:4], group[4:] // The copier prefers the first members.
 	s.target = s.holders[0]
 	s.segmentBytes = 1 << 20
 	s.applySettings()
@@ -56,6 +58,12 @@ func (s *bulkScript) measureRefill() time.Duration {
 	}
 	s.waitUntil("the target is active", s.areAllServersActive)
 	return s.now - startedAt
+}
+
+// preventEarlyCopies leaves all copies to the pass that activates the target.
+func (s *bulkScript) preventEarlyCopies() {
+	passAt := s.now + scan.CatchUpDelay
+	s.addRule(refuseMessage, func(m message) bool { return m.request.Kind == wire.KindList && s.now < passAt })
 }
 
 // editRecord gives the script's record a request table, and returns once every server has committed it.
@@ -119,6 +127,7 @@ func TestLyingSourcesForceNoReadsInARefill(t *testing.T) {
 			initialCount := int(s.target.replica.Status().RecordCount)
 			s.installRecords(bulkRecordCount, s.servers[:10])
 			s.alterReplies(attack.kind, attack.alter)
+			s.preventEarlyCopies()
 			duration := s.measureRefill()
 			expectedCount, count := initialCount+bulkRecordCount, int(s.target.replica.Status().RecordCount)
 			s.require(count == expectedCount, "the target has %d records, expected %d", count, expectedCount)
@@ -180,9 +189,9 @@ func TestRefillInstallsNoVersionThatOnlyLiarsList(t *testing.T) {
 	s.require(state.committed == version, "the target has committed %v, expected %v", state.committed, version)
 }
 
-// claimCommitOfPartialWrite has the liars list and supply a version that is pending on one correct member.
+// claimCommitOfPartialWrite has the liars list and supply a version that is pending on three correct members.
 func (s *bulkScript) claimCommitOfPartialWrite() wire.Version {
-	partial := s.writePartially(s.liars[0], s.liars[1], s.lagging[0])
+	partial := s.writePartially(slices.Concat(s.liars, s.lagging, s.holders[1:2])...)
 	s.removeAllRules()
 	value, _ := s.record.findValue(partial)
 	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { *e = wire.ListEntry{Record: e.Record, Committed: partial} }))
@@ -237,6 +246,7 @@ func TestRefillKeepsAChosenVersionWhoseCommitWasLost(t *testing.T) {
 	s.runFor(time.Second)
 	s.removeAllRules()
 	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { e.Pending, e.Marked = nil, nil }))
+	s.preventEarlyCopies()
 	s.measureRefill()
 	state, _ := s.target.readState(s.record.id, pki.RoleRepair)
 	s.require(!state.excludes(chosen), "the target is active with %v, and excludes %v", state.committed, chosen)
@@ -246,10 +256,10 @@ func TestRefillReadsARecordThatChangesAfterItsListing(t *testing.T) {
 	s := newBulkScript(t)
 	s.writeToAll()
 	downloads := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindFetchBatch}})
+	s.preventEarlyCopies()
 	wipeDisks(s.target)
-	s.startDefaultAgent()
-	s.runFor(2500 * time.Millisecond)
-	s.require(len(downloads.held) > 0 && !s.isServing(s.target)(), "no download is pending")
+	s.startAgent(agent.Options{AntiEntropyInterval: time.Hour})
+	s.waitUntil("the agent downloads the record", func() bool { return len(downloads.held) > 0 })
 	version := s.write()
 	s.runFor(100 * time.Millisecond)
 	s.requireRecovery(version)

@@ -32,6 +32,8 @@ const (
 	CountLinkFaults   = "faults: partitions and held messages"
 
 	CountActivations         = "repair: Activate requests"
+	CountBatchCopies         = "repair: copies in batches"
+	CountListDigests         = "repair: listings sent as digests"
 	CountSketches            = "repair: sketches"
 	CountSelectiveListings   = "repair: listings of selected records"
 	CountUndecided           = "repair: undecided records"

@@ -156,8 +156,10 @@ type settings struct {
 	retention          time.Duration
 	maxPendingCount    int
 	skipsMaintenance   bool // of the servers, which would take most of the time of a long script
-	minValueBytes      int
-	adminClockOffset   time.Duration
+	// refusesBatches makes repair read every record by vote, as it does those with large values.
+	refusesBatches   bool
+	minValueBytes    int
+	adminClockOffset time.Duration
 }
 
 // Run executes one seed.

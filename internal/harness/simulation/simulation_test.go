@@ -27,6 +27,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 		CountReads, CountWrites, CountEarlierWrites, CountAbandoned, CountCrashes, CountPowerLosses, CountWipes, CountRollbacks,
 		CountBlockFaults, CountFileFaults, CountFullDisks,
 		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
+		CountBatchCopies, CountListDigests,
 		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountSettled, CountRecoveries,
 		CountLostWrites, CountMissedRecoveries, CountConditionalWrites, CountConflicts,
 		CountOutlastedRecoveries, CountOutlastedSettlements, CountRepeatedSettlements, CountRepeatedRecoveries,

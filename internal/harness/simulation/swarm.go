@@ -49,6 +49,7 @@ func (s *simulation) drawRun() *run {
 	r := &run{simulation: s, duration: s.drawDuration(200*time.Millisecond, 12*time.Second), isFaulty: true}
 	s.settings, s.handleRefusedMap = s.drawSettings(), r.emptyRefusingServer
 	s.createCluster(s.drawTopology(), drawElement(s.random, 1, 1, 1, 2, 3))
+	s.refusesBatches = s.seed%3 == 0
 	s.drawAdversary()
 	r.drawTransport()
 	r.maxLostDiskCount = s.thresholds.GroupSize - s.thresholds.WriteQuorum
