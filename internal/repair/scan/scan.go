@@ -84,7 +84,7 @@ func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 	}
 	page.HasAllReplies = round.replyCount == len(s.Servers)
 	if s.load != nil {
-		s.load.addSample(page.RecordCount)
+		s.load.addSample(page.VouchedCount) // Liars cannot inflate that count, and so cannot lower the scan limit.
 	}
 	if !page.MakesProgress() {
 		if s.unvouchedPageCount++; s.unvouchedPageCount > maxUnvouchedPageCount {

@@ -18,7 +18,6 @@ var LastRecordID = wire.RecordID(bytes.Repeat([]byte{0xff}, len(wire.RecordID{})
 type Comparison struct {
 	End               wire.RecordID // the last record ID that the comparison covers
 	TargetState       wire.State    // of the partition
-	RecordCount       int           // those that any server lists
 	activeSourceCount int
 	Differences       []Difference       // records for which too few sources agree with the target
 	Missed            []Difference       // records of which more than b sources have a version that the target lacks
@@ -26,7 +25,7 @@ type Comparison struct {
 	Decided           []wire.RecordID    // undecided records of an active target for which enough do
 	OpenCount         int                // differences that at most b sources cause, or that are undecidable
 	NeedsVotes        bool               // some missed record has no stable copy
-	hasVouchedRecord  bool               // b+1 members list some record
+	VouchedCount      int                // records that b+1 members list
 	HasAllReplies     bool               // every server has sent its listing or failed
 	IsFull            bool               // no further listing would extend the page, or a correct source's page ends within it
 }
@@ -47,7 +46,7 @@ type Difference struct {
 }
 
 // MakesProgress is false if Byzantine listings alone could have set the end of the page.
-func (c *Comparison) MakesProgress() bool { return c.End == LastRecordID || c.hasVouchedRecord }
+func (c *Comparison) MakesProgress() bool { return c.End == LastRecordID || c.VouchedCount > 0 }
 
 // MayActiveSourcesDecide is false if a read with only the active sources would merely use up its timeout.
 func (c *Comparison) MayActiveSourcesDecide(found Difference, rule SourceRule) bool {
@@ -68,7 +67,6 @@ func CompareListings(listings []*wire.Reply, target int, rule SourceRule) *Compa
 		}
 	}
 	for record, entries := range IterateRecords(listings, page.End) {
-		page.RecordCount++
 		page.compareRecord(record, listings, entries, target, rule)
 	}
 	return page
@@ -153,7 +151,9 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		targetEntry = entries[target]
 	}
 	sources := countSources(record, targetEntry, listings[:rule.GroupSize], entries)
-	c.hasVouchedRecord = c.hasVouchedRecord || countListers(entries[:rule.GroupSize]) >= rule.Vouch
+	if countListers(entries[:rule.GroupSize]) >= rule.Vouch {
+		c.VouchedCount++
+	}
 	targetState := max(c.TargetState, targetEntry.State)
 	found := Difference{Record: record, TargetState: targetState}
 	isCurrent, isMissed := rule.IsEnough(sources), sources.DifferingCount > rule.Faults
