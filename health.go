@@ -42,8 +42,9 @@ func (c *Client) checkPartition(ctx context.Context, clusterMap *cluster.Map, pa
 	group, record := clusterMap.GetGroup(partition), clusterMap.GetFirstRecordID(partition)
 	failures := runChecks(len(group), clusterMap.Thresholds().Exclusion, func(member int) error {
 		server := clusterMap.Servers[group[member]]
-		query := &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID(), Record: record}
-		if err := c.checkServer(ctx, server, query); err != nil {
+		// Unlike a Query, a Fetch needs no floor, which only writes require.
+		fetch := &wire.Request{Kind: wire.KindFetch, Map: clusterMap.ID(), Record: record}
+		if err := c.checkServer(ctx, server, fetch); err != nil {
 			return fmt.Errorf("%s: %w", server.ID, err)
 		}
 		return nil
@@ -58,11 +59,11 @@ func (c *Client) checkPartition(ctx context.Context, clusterMap *cluster.Map, pa
 	return nil
 }
 
-func (c *Client) checkServer(ctx context.Context, server cluster.Server, query *wire.Request) error {
-	reply, err := c.coordinator.Call(ctx, server, query)
+func (c *Client) checkServer(ctx context.Context, server cluster.Server, request *wire.Request) error {
+	reply, err := c.coordinator.Call(ctx, server, request)
 	if err == nil && reply.Status == wire.StatusWrongMap {
 		if _, err = c.coordinator.ExchangeWithoutSaving(ctx, server); err == nil {
-			reply, err = c.coordinator.Call(ctx, server, query)
+			reply, err = c.coordinator.Call(ctx, server, request)
 		}
 	}
 	if err == nil && reply.Status != wire.StatusOK {
