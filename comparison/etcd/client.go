@@ -47,6 +47,8 @@ func (c etcdClient) Get(ctx context.Context, key string) ([]byte, load.Trace, er
 }
 
 // GetState implements load.VersionedClient. The version is the revision of the key's latest write.
+//
+//nolint:unparam // The interface has a Trace, which etcd cannot fill in.
 func (c etcdClient) GetState(ctx context.Context, key string) (load.State, load.Trace, error) {
 	response, err := c.client.Get(ctx, key)
 	if err != nil {

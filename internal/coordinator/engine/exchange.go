@@ -91,7 +91,7 @@ func (x *execution) exchangeMaps(now time.Duration) (nextAt time.Duration) {
 	if !x.hasRetried && !x.isMapRefused() {
 		return 0
 	}
-	for _, member := range x.buffers.order {
+	for _, member := range x.order {
 		s := x.members[member]
 		if !(x.wrongMap &^ x.askedForMap).Contains(int(member)) || int64(now) < s.nextExchangeAt.Load() {
 			continue

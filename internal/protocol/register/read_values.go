@@ -232,6 +232,8 @@ func (r *Read) addValue(request *sentRequest, reply *wire.Reply) {
 			r.mismatched.Add(request.member)
 		case r.exceedsValueLimit(len(reply.Value)):
 			c.droppedValueBytes = len(reply.Value)
+		case reply.IsValueShareable:
+			c.value = reply.Value
 		default:
 			c.value = append([]byte{}, reply.Value...)
 		}
