@@ -87,12 +87,15 @@ func NewPeer(options PeerOptions) *Peer {
 // The request fails with ErrTimeout after timeout. That does not count the time in which
 // a large reply arrives, nor what this and earlier large values may need on a slow link.
 func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
-	return p.SendValue(request, handler, tag, timeout, timeout, IsLookup(request.Kind))
+	return p.SendValue(p.clock.Now(), request, handler, tag, timeout, timeout, IsLookup(request.Kind))
 }
 
 // SendValue is Send for a request that may take up to maxTimeout as long as its upload progresses.
-// mayOvertake allows Attempt.IsBehindUpload, and requires a lookup.
-func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64, timeout, maxTimeout time.Duration, mayOvertake bool) error {
+// mayOvertake allows Attempt.IsBehindUpload, and requires a lookup. The requests of a batch may share now.
+func (p *Peer) SendValue(
+	now time.Duration, request *wire.Request, handler ReplyHandler, tag uint64,
+	timeout, maxTimeout time.Duration, mayOvertake bool,
+) error {
 	switch {
 	case request.Kind == wire.KindCommit:
 	case handler == nil:
@@ -106,7 +109,6 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	} else if request.Control != nil && len(request.Control.SignedRevocations) > MaxSmallBytes {
 		largeBytes = len(request.Control.SignedRevocations)
 	}
-	now := p.clock.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	timeout += GetTransferTime(p.largeBytes + largeBytes)

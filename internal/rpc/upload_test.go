@@ -11,7 +11,7 @@ var largeStore = wire.Request{Kind: wire.KindStore, Value: make([]byte, minBytes
 
 func TestUploadThatProgressesIsNeitherAbortedNorTimedOut(t *testing.T) {
 	f := newFixture(t)
-	if err := f.peer.SendValue(&largeStore, f, 0, 10*time.Second, time.Minute, false); err != nil {
+	if err := f.peer.SendValue(f.peer.clock.Now(), &largeStore, f, 0, 10*time.Second, time.Minute, false); err != nil {
 		t.Fatal(err)
 	}
 	reportProgress := func(duration time.Duration) {

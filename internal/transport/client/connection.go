@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
@@ -39,6 +40,7 @@ type connection struct {
 	dialedAt, connectedAt, openUntil time.Duration
 	isAccepted                       bool // by the server; see HandleGrant
 	hasReturnedToken                 bool
+	checkedAt                        atomic.Int64 // see send
 
 	// These are owned by the caller of HandleReply and HandleInput.
 	partialFrameSince time.Duration
@@ -47,16 +49,30 @@ type connection struct {
 
 var errServerExpired = errors.New("the server's certificate has expired")
 
+// checkCertificate aborts s if the server's certificate is revoked or has expired.
+func (s *connection) checkCertificate() (err error) {
+	c, expiry := s.route.client, s.identity.NotAfter
+	switch {
+	case c.IsRevoked(s.identity):
+		err = pki.ErrRevoked
+	case !expiry.IsZero() && time.Unix(0, int64(c.environment.GetWallTime())).After(expiry):
+		err = errServerExpired
+	default:
+		return nil
+	}
+	s.Abort(err)
+	return err
+}
+
 func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
 	r := s.route
-	// The check of each reply does not suffice: a server that withholds its replies would go on receiving values.
-	if r.client.IsRevoked(s.identity) {
-		s.Abort(pki.ErrRevoked)
-		return pki.ErrRevoked
-	}
-	if expiry := s.identity.NotAfter; !expiry.IsZero() && time.Unix(0, int64(r.client.environment.GetWallTime())).After(expiry) {
-		s.Abort(errServerExpired)
-		return errServerExpired
+	// The check of the replies does not suffice: a server that withholds them would go on receiving values.
+	// The requests of one batch have the same time, and share one check.
+	if time.Duration(s.checkedAt.Load()) != attempt.QueuedAt {
+		if err := s.checkCertificate(); err != nil {
+			return err
+		}
+		s.checkedAt.Store(int64(attempt.QueuedAt))
 	}
 	err := s.Send(request, attempt)
 	if err == nil && request.Kind.IsRecordRequest() {
@@ -156,7 +172,7 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 
 func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool) {
 	r, c := s.route, s.route.client
-	if c.IsRevoked(s.identity) {
+	if !s.hasNewReply && c.IsRevoked(s.identity) { // The replies of one read share a check.
 		s.Abort(pki.ErrRevoked)
 		return true
 	}
