@@ -37,6 +37,9 @@ func (r *Report) addRecoveries(input *Input, marks []Mark) {
 	for _, subset := range []filter{allOperations, hottest, others} {
 		reads := indexReads(input, subset)
 		earlier := reads.summarize(input.Plan.Warmup.Duration, marks[first].Start, marks[first].Start)
+		if subset.name == allOperations.name {
+			r.HealthyReads = earlier
+		}
 		if earlier.Count == 0 {
 			earlier.P99 = float64(input.ReferenceReadP99) / float64(time.Millisecond)
 		}

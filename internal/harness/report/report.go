@@ -90,6 +90,9 @@ type Report struct {
 	WorstSecond        int     `json:"worst_second"` // the measured second with the highest read p99
 	WorstSecondReadP99 float64 `json:"worst_second_read_p99_ms"`
 
+	// HealthyReads are those from the end of the warm-up to the first fault after it.
+	HealthyReads Percentiles `json:"healthy_reads,omitzero"`
+
 	Series []Second            `json:"series"`
 	Faults []FaultImpact       `json:"faults,omitempty"`
 	Check  history.CheckResult `json:"check"`

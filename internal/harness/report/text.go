@@ -83,6 +83,7 @@ func (r *Report) writeLatencyTable(text *strings.Builder) {
 	} else {
 		writeRow("edits", r.SteadyEdits)
 	}
+	writeRow("reads, before the first fault", r.HealthyReads)
 	for _, fault := range r.Faults[:min(len(r.Faults), maxFaultsShown)] {
 		writeRow(fmt.Sprintf("reads, 1s from %.1fs: %s", fault.StartSeconds, fault.Name), fault.Reads)
 	}

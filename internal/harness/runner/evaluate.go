@@ -44,6 +44,8 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 	addPartialWriteCount(r, recording.Operations)
 	addRevokedCounts(r, &input)
 	e.checkExpectations(r)
+	e.checkPeakShare(r)
+	e.checkOnsets(r)
 	e.checkAvailability(r)
 	e.addRecoveries(r, events)
 	return r
@@ -125,6 +127,24 @@ func (e *experiment) checkExpectations(r *report.Report) {
 	}
 	if limit := e.Expect.MaxReadRoundsP99; limit > 0 && r.ReadRounds.P99 > limit {
 		r.AddProblem("p99 of rounds per read is %d, expected at most %d", r.ReadRounds.P99, limit)
+	}
+}
+
+func (e *experiment) checkPeakShare(r *report.Report) {
+	limit, peak := e.Expect.MinPeakShare, r.PeakOperationsPerSecond
+	if limit > 0 && (peak == 0 || r.OperationsPerSecond < limit*peak) {
+		r.AddProblem("%.0f operations/s succeeded, expected at least %g times the measured peak of %.0f",
+			r.OperationsPerSecond, limit, peak)
+	}
+}
+
+func (e *experiment) checkOnsets(r *report.Report) {
+	limit := e.Expect.MaxOnsetRatio
+	for _, impact := range r.Faults {
+		if limit > 0 && impact.Reads.P999 > limit*r.HealthyReads.P999 {
+			r.AddProblem("the read p99.9 in the first second of %q is %.1f ms, expected at most %g times %.1f ms",
+				impact.Name, impact.Reads.P999, limit, r.HealthyReads.P999)
+		}
 	}
 }
 

@@ -82,6 +82,9 @@ type Expectations struct {
 	// MaxProbeRatio and MaxEditP99 omit an outage of all servers, and the NormalWithin after it.
 	MaxProbeRatio float64       `toml:"max_probe_ratio"`
 	MaxEditP99    load.Duration `toml:"max_edit_p99"`
+	MinPeakShare  float64       `toml:"min_peak_share"`
+	// MaxOnsetRatio bounds the read p99.9 of the second in which a fault begins, over that before the first fault.
+	MaxOnsetRatio float64 `toml:"max_onset_ratio"`
 	// ReferenceReadP99 replaces the read p99 before the first fault, in a run that has no reads then.
 	ReferenceReadP99 load.Duration `toml:"reference_read_p99"`
 }
