@@ -53,6 +53,7 @@ type route struct {
 	demand              atomic.Int32 // see isBusyLocked
 
 	grant       *Grant
+	ciphers     *keyedCiphers // nil from the first tick that finds no message
 	clockOffset time.Duration // the server's wall clock minus the client's uptime
 	storeTime   time.Duration // see datagram.Header
 	messages    []*message
@@ -256,6 +257,8 @@ func (r *route) handleTickLocked(now time.Duration) {
 	}
 	if len(r.messages) > 0 || len(r.held) > 0 {
 		r.watchLocked()
+	} else {
+		r.ciphers = nil
 	}
 }
 
