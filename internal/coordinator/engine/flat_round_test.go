@@ -70,7 +70,7 @@ func TestCanceledFlatReadNamesOnlyTheSilentMember(t *testing.T) {
 	f.requireReleased()
 }
 
-// An inspection that the client learns of after sending a Store must not count as one that preceded it.
+// The peers learn of an inspection from the held replies. It must not count as one that preceded the Store.
 func TestFlatStoreKeepsTheInspectionsOfItsStart(t *testing.T) {
 	f := newSaturatedFixture(t)
 	inspection := wire.Inspection{OpeningID: 1, Number: 7}
@@ -85,8 +85,5 @@ func TestFlatStoreKeepsTheInspectionsOfItsStart(t *testing.T) {
 	options := &register.StoreOptions{Version: wire.Version{Counter: 100}}
 	store := f.startOperation(&testOperation{Operation: Operation{Store: options}}, time.Second)
 	f.runUntilHeld(store)
-	for _, s := range f.listServers() {
-		s.latestInspection.Store(&inspection)
-	}
 	requireEqual(t, "ErrOutcomeUnknown", errors.Is(f.waitFor(store), register.ErrOutcomeUnknown), true)
 }
