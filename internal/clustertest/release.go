@@ -25,13 +25,16 @@ func buildRelease(commit string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	rootPath := strings.TrimSpace(string(root))
+	// The checkout's own dependencies are in the module cache. The release's versions of them could need a download.
+	moduleFlag := "-modfile=" + filepath.Join(rootPath, "go.mod")
 	binaryPath := filepath.Join(directory, "released-maskstore")
 	archivePath := filepath.Join(directory, "source.tar")
 	for _, command := range []*exec.Cmd{
-		exec.Command("git", "-C", strings.TrimSpace(string(root)), "archive", "-o", archivePath, commit),
+		exec.Command("git", "-C", rootPath, "archive", "-o", archivePath, commit),
 		exec.Command("tar", "-xf", archivePath, "-C", directory),
 		// With -trimpath, the build cache serves every later run.
-		exec.Command("go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", binaryPath, "./cmd/maskstore"),
+		exec.Command("go", "build", "-C", directory, moduleFlag, "-trimpath", "-buildvcs=false", "-o", binaryPath, "./cmd/maskstore"),
 	} {
 		if output, err := command.CombinedOutput(); err != nil {
 			return "", fmt.Errorf("%v: %w\n%s", command, err, output)

@@ -41,7 +41,8 @@ func init() {
 		},
 		{
 			Name: "any-claim-holds", File: directory + "decision.go",
-			Old: "c.recentHolders|claimants)", New: "c.recentHolders|e.findClaimants(wire.Version{Counter: c.version.Counter}))",
+			Old: "c.recentHolders|claimants)",
+			New: "c.recentHolders|e.findClaimants(&candidate{version: wire.Version{Counter: c.version.Counter, RecordBallot: c.version.RecordBallot}}))",
 		},
 		{
 			Name: "read-joins-a-started-read", File: "internal/coordinator/engine/admission.go",
