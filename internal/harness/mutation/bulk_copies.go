@@ -78,6 +78,11 @@ func init() {
 			Old:  " && p.isKnownStable(c, outcome.version)", New: "",
 		},
 		{
+			Name: "page-hides-further-records", File: "internal/protocol/replica/recovery.go",
+			Test: "TestPagesListEveryRecordOfALargePartition", TestPackage: replicaPackage,
+			Old: "limit+1+len(p.undecided)", New: "limit+1",
+		},
+		{
 			Name: "install-batch-precedes-its-sync", File: serverFile,
 			Test: "TestInstallBatchIsAnsweredOnceEveryCopyIsCommitted", TestPackage: replicaPackage,
 			Old: "if status != statusDeferred {", New: "if status == statusDeferred { batch.finishPart(0) } else {",

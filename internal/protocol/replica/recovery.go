@@ -74,8 +74,8 @@ func (p *partition) listRecords(v view, isSelected func(wire.RecordID) bool, lim
 	p.mutex.Unlock()
 	records = slices.AppendSeq(records, maps.Keys(p.undecided))
 	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return !isSelected(record) })
-	slices.SortFunc(records, wire.RecordID.Compare)
-	records = slices.Compact(records)
+	// One further record shows that the page is not the last. An undecided one may occur twice.
+	records = slices.Compact(sortLowestRecords(records, limit+1+len(p.undecided)))
 
 	entries = make([]wire.ListEntry, 0, min(limit, len(records)))
 	versionCount := 0

@@ -1,7 +1,8 @@
 package wire
 
 import (
-	"bytes"
+	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 )
@@ -10,7 +11,13 @@ import (
 type RecordID [16]byte
 
 // Compare orders record IDs bytewise, which also orders them by partition.
-func (r RecordID) Compare(other RecordID) int { return bytes.Compare(r[:], other[:]) }
+func (r RecordID) Compare(other RecordID) int {
+	a, b := binary.BigEndian.Uint64(r[:]), binary.BigEndian.Uint64(other[:])
+	if a == b {
+		a, b = binary.BigEndian.Uint64(r[8:]), binary.BigEndian.Uint64(other[8:])
+	}
+	return cmp.Compare(a, b)
+}
 
 func (r RecordID) String() string { return hex.EncodeToString(r[:]) }
 
