@@ -62,7 +62,7 @@ func (r *Read) requestEvidence() {
 			if !r.isRefused(c) && (verified == nil || (r.isRetried && !verified.isStorable())) {
 				verified = c
 			}
-		case (r.options.IsRegular || r.isStable(c)) && !r.isRetried:
+		case (r.options.IsRegular || r.isStable(c)) && !r.isHedged:
 			r.fetchContent(c)
 			return
 		case r.isRefused(c) && !r.isStable(c):
@@ -71,10 +71,6 @@ func (r *Read) requestEvidence() {
 		}
 	}
 
-	// In a burst, the follow-ups name the committed versions, of which one soon is fresh and stable.
-	if r.isInWriteBurst() && r.isPostponed(r.startedAt+2*r.group.Plan.FollowUpDelay) {
-		return
-	}
 	previouslyAsked := r.asked
 	if verified != nil || unverified != nil {
 		r.sendReads(r.thresholds.GroupSize, 0)
