@@ -116,6 +116,7 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	}
 	if isWideArea && request.needsWriteQuorum {
 		plan.HedgeDelay = lastReplyDelay + syncMargin
+		plan.WriteRoundTrip = r.findBaseRoundTrip(thresholds.WriteQuorum)
 	}
 	if request.isCollecting {
 		plan.HedgeDelay = max(plan.HedgeDelay, collectionDelay)

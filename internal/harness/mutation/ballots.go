@@ -94,6 +94,11 @@ var replicaBallotMutations = []Mutation{
 
 var roundMutations = []Mutation{
 	{
+		Name: "one-member-paces-writes", File: "prepare_pacing.go",
+		Old: "selectVouchedNumber(rates, r.thresholds)", New: "max(selectVouchedNumber(rates, r.thresholds), rates[0])",
+		Test: "TestLiarsCauseNoStoreDelay", NeedsSchedule: true,
+	},
+	{
 		Name: "prior-inspection-in-any-window", File: "evidence.go",
 		Old: "c.requested.isNew = false", New: "",
 		Test: "TestOnlyInspectionsFromBeforeTheFirstStoreArePrior", NeedsSchedule: true,

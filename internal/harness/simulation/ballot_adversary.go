@@ -73,6 +73,9 @@ func (a *adversary) addBallotLies(c *call, selected strategy, reply *wire.Reply)
 	if selected == commitNewest && request.Kind == wire.KindFetch {
 		reply.OnceCommitted = 1<<len(reply.Versions) - 1
 	}
+	if request.AsksWriteRate && selected != imitateOldest {
+		reply.WriteRate = inflatedNumber
+	}
 	if selected != inventState {
 		return
 	}

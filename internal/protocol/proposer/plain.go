@@ -25,6 +25,11 @@ func (c *call) writeShared(prepared register.PrepareResult) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if prepared.StoreDelay > 0 {
+		if err := c.env.Sleep(prepared.StoreDelay); err != nil {
+			return nil, wrapContentionError(err)
+		}
+	}
 	return c.storeProposal(&prepared, &requesttable.Table{}, p)
 }
 

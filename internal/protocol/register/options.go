@@ -49,6 +49,8 @@ type PrepareResult struct {
 
 	// Counter, with AllowsShared, is the highest counter in use. It is at least that of every chosen version.
 	Counter uint64
+	// StoreDelay, in a shared ballot, is how long the caller should wait between sealing its value and the Store.
+	StoreDelay time.Duration
 	// NeedsPruning means that the record has too many pending versions. The caller completes
 	// a read with AlwaysCommits, and prepares again with IsPruned.
 	NeedsPruning bool

@@ -137,6 +137,7 @@ func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	}
 	if p.allowsShared {
 		request.Kind = wire.KindQuery
+		request.AsksWriteRate = r.group.Plan.WriteRoundTrip != 0
 	}
 	request.Minimum = p.minimum
 	request.TicketID = p.options.TicketID

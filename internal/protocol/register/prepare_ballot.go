@@ -23,6 +23,7 @@ type memberSummary struct {
 	pendingCount   uint32
 	committed      wire.Position
 	maxStoredBytes int
+	writeRate      uint64
 }
 
 func (p *Prepare) hasBallot() bool { return !p.ballot.IsZero() }
@@ -62,7 +63,7 @@ func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
 	if reply.Status == wire.StatusDeclined {
 		p.declined.Add(member)
 	}
-	p.summaries[member] = memberSummary{reply.Counter, reply.PendingCount, reply.Committed.Position(), math.MaxInt}
+	p.summaries[member] = memberSummary{reply.Counter, reply.PendingCount, reply.Committed.Position(), math.MaxInt, reply.WriteRate}
 	if reply.RefusedValueBytes != 0 {
 		p.summaries[member].maxStoredBytes = int(reply.RefusedValueBytes) - 1
 	}
@@ -99,7 +100,7 @@ func (p *Prepare) selectBallot() {
 		p.finish(PrepareResult{NeedsPruning: true})
 	case isFound:
 		if p.checkSupport(ballot, p.answered) {
-			p.finish(PrepareResult{IsPromised: true, Ballot: ballot})
+			p.finish(PrepareResult{IsPromised: true, Ballot: ballot, StoreDelay: p.drawStoreDelay()})
 		}
 	case !r.hasWaitExpired(available, max(missingCount, 1), p.options.FailureCount, &p.quorumAnsweredAt):
 	case missingCount <= 0 && !p.hasAligned:

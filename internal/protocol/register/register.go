@@ -91,6 +91,8 @@ type Plan struct {
 	// are expected after FollowUpDelay, and the read sends no write-back before then.
 	Windows       []time.Duration
 	FollowUpDelay time.Duration
+	// WriteRoundTrip is the time in which a write quorum answers, or 0 if that is too short to pace a burst of writes.
+	WriteRoundTrip time.Duration
 	// OmitsSupersededCommit sends no Commit for a version if members already hold higher
 	// ones, whose Commits will replace it.
 	OmitsSupersededCommit bool

@@ -22,7 +22,11 @@ const (
 func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.Request, responder Responder, decision turn) {
 	s := scratchPool.Get().(*scratch)
 	defer scratchPool.Put(s)
-	r.sendReply(responder, &s.reply, r.handleLookup(now, role, request, responder, decision, s))
+	status := r.handleLookup(now, role, request, responder, decision, s)
+	if request.AsksWriteRate && status == wire.StatusOK {
+		s.reply.WriteRate = r.turns.GetWriteRate(now, request.Record)
+	}
+	r.sendReply(responder, &s.reply, status)
 }
 
 // makePromise fills in reply, except for the payload, and returns the version whose payload request selects.

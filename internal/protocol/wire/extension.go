@@ -20,6 +20,7 @@ const (
 	fieldKnownGroups
 	fieldPriorInspection
 	fieldAsksListDigest
+	fieldAsksWriteRate
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -31,6 +32,7 @@ const (
 	fieldTicket
 	fieldNeedsAdmission
 	fieldListDigest
+	fieldWriteRate
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -53,6 +55,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(len(r.KnownGroups) > 0, fieldKnownGroups)
 	fields.addIf(r.PriorInspection != Inspection{}, fieldPriorInspection)
 	fields.addIf(r.AsksListDigest, fieldAsksListDigest)
+	fields.addIf(r.AsksWriteRate, fieldAsksWriteRate)
 	return fields
 }
 
@@ -67,6 +70,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.Ticket != nil, fieldTicket)
 	fields.addIf(r.NeedsAdmission, fieldNeedsAdmission)
 	fields.addIf(r.Kind == KindList && r.Control != nil && r.Control.ListDigest != ListDigest{}, fieldListDigest)
+	fields.addIf(r.WriteRate != 0, fieldWriteRate)
 	return fields
 }
 
@@ -119,6 +123,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
 		r.AsksListDigest = fields.contains(fieldAsksListDigest)
+		r.AsksWriteRate = fields.contains(fieldAsksWriteRate)
 		r.IsReplaced = fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
@@ -140,6 +145,9 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	}
 	if fields.contains(fieldListDigest) {
 		c.codeArray(getControl(c, &r.Control).ListDigest[:])
+	}
+	if fields.contains(fieldWriteRate) {
+		c.codeVarint(&r.WriteRate)
 	}
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)

@@ -295,3 +295,26 @@ func TestRandomRequestsLeakNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteRateFollowsTheRecentQueries(t *testing.T) {
+	f, record := newFixture(t), wire.RecordID{}
+	sendQueries := func(count int, interval time.Duration) uint64 {
+		for range count {
+			f.now += interval
+			f.AdmitQuery(f.now, &wire.Request{Kind: wire.KindQuery, Record: record, MinTurn: testMinTurn})
+		}
+		return f.GetWriteRate(f.now, record)
+	}
+	if rate := sendQueries(1, 0); rate != 0 {
+		t.Errorf("the rate is %d after one Query, expected 0", rate)
+	}
+	if rate := sendQueries(1000, time.Millisecond); rate < 950 || rate > 1050 {
+		t.Errorf("the rate is %d in a burst, expected about 1000", rate)
+	}
+	if rate := f.GetWriteRate(f.now, wire.RecordID{1}); rate != 0 {
+		t.Errorf("the rate of another record in the same slot is %d, expected 0", rate)
+	}
+	if rate := sendQueries(1, time.Second); rate != 0 {
+		t.Errorf("the rate is %d a second after the burst, expected 0", rate)
+	}
+}

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -13,7 +14,13 @@ type sharedTurn struct {
 	record         wire.RecordID
 	writerCount    int
 	protectedUntil time.Duration
+	// queryRate is a moving average of the Queries a second, as of lastQueryAt.
+	queryRate   float64
+	lastQueryAt time.Duration
 }
+
+// rateTimeConstant is that of sharedTurn.queryRate. It is short, so that the first writers of a burst already notice it.
+const rateTimeConstant = 50 * time.Millisecond
 
 // sharedTurns needs no allocation for an uncontended plain write. A collision only ends a protection early.
 type sharedTurns [1024]sharedTurn
@@ -27,11 +34,24 @@ func (s *sharedTurns) isProtected(now time.Duration, record wire.RecordID) bool 
 	return slot.record == record && slot.writerCount > 0 && now < slot.protectedUntil
 }
 
+func (s *sharedTurns) getQueryRate(now time.Duration, record wire.RecordID) float64 {
+	slot := s.getSlot(record)
+	if slot.record != record {
+		return 0
+	}
+	return slot.queryRate * math.Exp(-float64(max(now-slot.lastQueryAt, 0))/float64(rateTimeConstant))
+}
+
 func (s *sharedTurns) addWriter(now time.Duration, record wire.RecordID, minTurn time.Duration) {
 	slot := s.getSlot(record)
-	if !s.isProtected(now, record) {
+	if slot.record != record {
 		*slot = sharedTurn{record: record}
 	}
+	if !s.isProtected(now, record) {
+		slot.writerCount = 0
+	}
+	slot.queryRate = s.getQueryRate(now, record) + 1/rateTimeConstant.Seconds()
+	slot.lastQueryAt = now
 	slot.writerCount++
 	slot.protectedUntil = max(slot.protectedUntil, now+minTurn)
 }

@@ -104,6 +104,13 @@ func (t *Table) AdmitQuery(now time.Duration, request *wire.Request) (decision D
 	return decision
 }
 
+// GetWriteRate returns the plain writes a second that record has recently had, without the last one.
+func (t *Table) GetWriteRate(now time.Duration, record wire.RecordID) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return uint64(max(t.shared.getQueryRate(now, record)-1/rateTimeConstant.Seconds(), 0))
+}
+
 // HandleTicket executes a Ticket request. It returns nil if there is no memory for the ticket.
 func (t *Table) HandleTicket(now time.Duration, request *wire.Request, state RecordState, caller Caller) (reply *wire.TicketReply) {
 	t.updateQueue(now, request.Record, true, func(q *queue) { reply = q.handleTicket(request, state, caller) })
