@@ -252,7 +252,7 @@ var proposerMutations = []Mutation{
 		Test: "TestPlainWriteIsNotReplacedByOneThatBeganBeforeIt", NeedsSchedule: true,
 	},
 	{
-		Name: "replaced-value-is-not-delivered", File: "result.go",
+		Name: "replaced-value-is-not-delivered", File: "delivery.go",
 		Old: "runStep(c, c.env.Store, options)", New: "options, error(nil)",
 		Test: "TestReplacedWriteDeliversItsValueBeforeItSucceeds", NeedsSchedule: true,
 	},

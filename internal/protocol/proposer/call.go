@@ -72,6 +72,8 @@ type call struct {
 	startUnixNano int64
 	// open, unless nil, has been sent and may still take effect. A call has at most one such proposal.
 	open *proposal
+	// delivered, unless nil, is the last result of Request.Change. A write quorum has received it, and has kept nothing.
+	delivered *proposal
 	// isDelegated says that another call may make the request take effect, as far as this one knows.
 	isDelegated bool
 	// needsExclusiveBallot says that a shared ballot has shown a base, whose value the request must read.

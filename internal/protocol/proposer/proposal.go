@@ -33,6 +33,7 @@ func (c *call) evaluateChange(change Change, base register.ReadResult, slot wire
 	} else {
 		base.Value = nil
 	}
+	c.delivered = nil
 	effect, err := c.runChange(change, base, slot)
 	if err != nil {
 		return nil, changeError{err}

@@ -115,27 +115,3 @@ func (c *call) finishResult(result *Result, stable register.ReadResult) (*Result
 	}
 	return c.deliverValue(result, own, stable)
 }
-
-// deliverValue sends the value of a write that has been replaced to a write quorum. So no write is
-// acknowledged before a write quorum has received it, although the members keep only its replacement.
-func (c *call) deliverValue(result *Result, own *proposal, replacement register.ReadResult) (*Result, error) {
-	if own == nil {
-		var err error
-		if own, err = c.evaluateRequest(replacement, selectReplacedSlot(replacement.Version)); err != nil {
-			return nil, err
-		}
-	}
-	options := register.StoreOptions{Version: own.etag, Value: own.effect.Stored, IsReplaced: true, Epoch: c.epoch}
-	if _, err := runStep(c, c.env.Store, options); err != nil {
-		return nil, err
-	}
-	if c.request.isPlain() {
-		result.ETag = own.etag
-	}
-	return result, nil
-}
-
-// selectReplacedSlot returns a slot directly below the chain of replacement, so that ETags keep the order of the writes.
-func selectReplacedSlot(replacement wire.Version) wire.Version {
-	return wire.Version{Counter: replacement.Counter, UnixNano: max(replacement.UnixNano-1, 0)}
-}

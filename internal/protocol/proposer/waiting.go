@@ -146,7 +146,7 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 		return c.request.countPatchBytes() > 0 && !slices.Contains(c.announcedBaseIDs, base.ValueID())
 	}
 	var quorumDuration time.Duration // until the q-th answer, or until the last one if there are fewer
-	isDecided, err := answers.Receive(interval, func(answer *TicketAnswer) bool {
+	recordAnswer := func(answer *TicketAnswer) (isDecided bool) {
 		if p.countAnswers() < p.thresholds.WriteQuorum {
 			quorumDuration = c.env.Now().Sub(sentAt)
 		}
@@ -156,12 +156,31 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 			c.ticket.recordPollDuration(min(c.env.Now().Sub(sentAt), c.contention.attemptDuration))
 		}
 		return p.judgeAnswers() != verdictWaiting
-	})
+	}
+	isDecided, err := c.receiveAnswers(p, answers, interval, recordAnswer)
 	c.rankByPoll(quorumDuration, p.countAnswers() >= p.thresholds.WriteQuorum, !isDecided)
 	if isDecided {
 		return p, p.judgeAnswers(), nil
 	}
 	return p, p.judgeExpiredPoll(), wrapContentionError(err)
+}
+
+// receiveAnswers is answers.Receive. Once q members have told the call to wait, it may deliver its value meanwhile.
+func (c *call) receiveAnswers(p *poll, answers TicketAnswers, timeout time.Duration, handle func(*TicketAnswer) bool) (bool, error) {
+	for c.canDeliverEarly() && timeout > 0 {
+		delay := min(c.drawDeliveryDelay(), timeout)
+		if isDecided, err := answers.Receive(delay, handle); isDecided || err != nil {
+			return isDecided, err
+		}
+		timeout -= delay
+		if p.countAnswers() < p.thresholds.WriteQuorum {
+			continue
+		}
+		if err := c.deliverEarly(); err != nil {
+			return false, err
+		}
+	}
+	return answers.Receive(timeout, handle)
 }
 
 // waitInQueue returns any verdict but verdictWaiting, and the result if another writer has decided the request.
