@@ -49,6 +49,10 @@ func init() {
 			Test: "TestTargetsThatShareAScanEachGetTheirOwnPendingWrite",
 		},
 		{
+			Name: "kept-sketch-outlasts-its-records", File: "internal/protocol/replica/membership.go", NeedsSchedule: true,
+			Old: "p.firstSketch = nil", New: "", Test: "TestKeptSketchEqualsAComputedOne", TestPackage: serverPackage,
+		},
+		{
 			Name: "sketch-is-no-inspection", File: serverFile, NeedsSchedule: true,
 			Old: "r.recordInspection(p)", New: "", Test: "TestSketchIsAnInspection", TestPackage: serverPackage,
 		},

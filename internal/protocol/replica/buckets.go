@@ -15,11 +15,11 @@ func (p *partition) summarizeBuckets() []wire.Summary {
 	for record, committed := range p.committed.all {
 		bucket := record.GetBucket()
 		summaries[bucket].RecordCount++
-		toggleHash(&hashes[bucket], record, committed.version, true)
+		toggleHash(&hashes[bucket], record, &committed.version, true)
 	}
 	for record := range p.pending {
 		for _, version := range p.appendPendingVersions(nil, record) {
-			toggleHash(&hashes[record.GetBucket()], record, version, false)
+			toggleHash(&hashes[record.GetBucket()], record, &version, false)
 		}
 	}
 	for record := range p.undecided {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/protocol/acceptor"
+	"pickett.example/maskstore/internal/protocol/sketch"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -214,6 +215,9 @@ func (r *Replica) selectCopy(earlier, later storedVersion) storedVersion {
 
 // buildSummary reports whether a committed version lacks its value.
 func (p *partition) buildSummary() (lacksValue bool) {
+	if p.committed.count >= minKeptRecordCount {
+		p.firstSketch = sketch.New(wire.FirstSketchCellCount)
+	}
 	for record, committed := range p.committed.all {
 		p.addToSummary(record, committed, true)
 		lacksValue = lacksValue || !committed.version.IsZero() && committed.location.IsZero()

@@ -23,7 +23,7 @@ type membership struct {
 	clusterMap atomic.Pointer[cluster.Map]
 	members    atomic.Pointer[[]uint32] // the server's partitions, ascending
 	// getFormerPartitions returns the server's partitions in the earlier epochs of an unfinished change.
-	getFormerPartitions func() partitionSet
+	getFormerPartitions func() bitSet
 	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map,
 	// and from answering clients.
 	refusedMinEpoch uint64
@@ -36,8 +36,8 @@ func (m *membership) Map() *cluster.Map { return m.clusterMap.Load() }
 // setMap makes clusterMap current. The caller holds every lock, or has the only reference to m.
 func (m *membership) setMap(serverID string, clusterMap *cluster.Map, members []uint32) {
 	// The set costs a placement for each epoch of the change, and only a recovery needs it.
-	m.getFormerPartitions = sync.OnceValue(func() partitionSet {
-		partitions := newPartitionSet(clusterMap.PartitionCount)
+	m.getFormerPartitions = sync.OnceValue(func() bitSet {
+		partitions := newBitSet(clusterMap.PartitionCount)
 		for _, former := range clusterMap.ListFormerMemberships() {
 			isServer := func(server uint16) bool { return former.PreviousServers[server].ID == serverID }
 			for index := range clusterMap.PartitionCount {
@@ -190,6 +190,7 @@ func (r *Replica) hasCompleteRecords() bool {
 func (p *partition) detachRecords() *partition {
 	detached := &partition{committed: p.committed, pending: p.pending}
 	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
+	p.firstSketch = nil
 	p.applyEvent(lifecycle.Emptied)
 	return detached
 }

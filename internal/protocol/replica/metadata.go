@@ -13,16 +13,16 @@ import (
 	"pickett.example/maskstore/internal/storage"
 )
 
-// partitionSet has one bit for each partition.
-type partitionSet []byte
+// bitSet is a set of small numbers, such as partitions.
+type bitSet []byte
 
-func newPartitionSet(partitionCount int) partitionSet {
-	return make(partitionSet, (partitionCount+7)/8)
+func newBitSet(bitCount int) bitSet {
+	return make(bitSet, (bitCount+7)/8)
 }
 
-func (s partitionSet) add(index int) { s[index/8] |= 1 << (index % 8) }
+func (s bitSet) add(index int) { s[index/8] |= 1 << (index % 8) }
 
-func (s partitionSet) contains(index int) bool {
+func (s bitSet) contains(index int) bool {
 	return index/8 < len(s) && s[index/8]&(1<<(index%8)) != 0
 }
 
@@ -38,7 +38,7 @@ func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *
 		ServerID:          r.options.ServerID,
 		SignedMap:         clusterMap.Signed(),
 		SignedRevocations: revocations.Signed(),
-		Complete:          newPartitionSet(len(r.partitions)),
+		Complete:          newBitSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
 		RecoveryBoundary:  encodeBoundary(r.recoveryBoundary),
 		Discarded:         convertSlice(r.discards.final, encodeDiscard),
@@ -56,7 +56,7 @@ func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *
 		}
 		if p.lifecycle.Copies == lifecycle.CopiesRead {
 			if state.ReadPartitions == nil {
-				state.ReadPartitions = newPartitionSet(len(r.partitions))
+				state.ReadPartitions = newBitSet(len(r.partitions))
 			}
 			state.ReadPartitions.add(index)
 		}

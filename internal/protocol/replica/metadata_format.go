@@ -30,7 +30,7 @@ type metadata struct {
 	// RevocationsUnion holds further signed lists, which are merged with SignedRevocations.
 	RevocationsUnion []byte `json:"RevocationsUnion,omitempty"`
 	// Complete has one bit for each partition, set unless it is incomplete.
-	Complete  partitionSet      `json:"Complete"`
+	Complete  bitSet            `json:"Complete"`
 	Undecided []undecidedRecord `json:"Undecided,omitempty"`
 	// DeletedAt holds the epoch in which a partition was last deleted. Its entries from earlier epochs are void.
 	DeletedAt map[uint32]uint64 `json:"DeletedAt,omitempty"`
@@ -39,7 +39,7 @@ type metadata struct {
 	// Returned lists, in ascending order, the partitions with lifecycle.State.IsReturned.
 	Returned []uint32 `json:"Returned,omitempty"`
 	// ReadPartitions has one bit for each partition with lifecycle.CopiesRead, or is empty.
-	ReadPartitions partitionSet `json:"ReadPartitions,omitempty"`
+	ReadPartitions bitSet `json:"ReadPartitions,omitempty"`
 	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
 	// A log entry could not say this, because compaction reorders entries.
 	Discarded      []storedDiscard `json:"Discarded,omitempty"`
@@ -164,7 +164,7 @@ func decodeDiscard(d storedDiscard) discardedVersion {
 
 type storedTail struct {
 	Start      storedLocation  `json:"Start"`
-	Partitions partitionSet    `json:"Partitions"`
+	Partitions bitSet          `json:"Partitions"`
 	Exempt     []wire.RecordID `json:"Exempt,omitempty"`
 }
 
@@ -194,11 +194,11 @@ type storedTerms struct {
 	// Runs covers all partitions in order. Each run is two unsigned varints: a partition count and their term.
 	Runs []byte `json:"Runs"`
 	// Kept has one bit for each partition, set unless its state is wire.TermLost.
-	Kept partitionSet `json:"Kept"`
+	Kept bitSet `json:"Kept"`
 }
 
 func encodeTerms(reports []wire.TermReport) storedTerms {
-	stored := storedTerms{Kept: newPartitionSet(len(reports))}
+	stored := storedTerms{Kept: newBitSet(len(reports))}
 	runLength := uint64(0)
 	for index, report := range reports {
 		if report.State != wire.TermLost {

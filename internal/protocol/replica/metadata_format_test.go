@@ -31,7 +31,7 @@ func TestReleasedMetadataKeepsEveryField(t *testing.T) {
 	for _, field := range []struct{ actual, expected any }{
 		{stored.Undecided[0].State, wire.StateIncomplete},
 		{discard, discardedVersion{wire.RecordID{8}, version, true, newLocation(15)}},
-		{tail, discardedTail{newLocation(18), partitionSet{21}, []wire.RecordID{{22}}}},
+		{tail, discardedTail{newLocation(18), bitSet{21}, []wire.RecordID{{22}}}},
 		{wire.LogPosition(stored.BeforeRepair), wire.LogPosition{DirectoryID: 23, Generation: 24, Segment: 25, Length: 26}},
 		{boundary, recoveryBoundary{27, newLocation(28), map[uint32]uint64{31: 32}}},
 	} {

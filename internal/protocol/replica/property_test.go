@@ -67,6 +67,10 @@ func TestReplicaMatchesModel(t *testing.T) {
 				for recordNumber, record := range records {
 					f.requireRecord(newWrite(recordNumber, 0).record, record.committed, record.pending...)
 				}
+				p := &f.partitions[0]
+				computed := p.buildSketch(wire.FirstSketchCellCount)
+				p.firstSketch = cmp.Or(p.firstSketch, computed)
+				requireEqual(property, "kept sketch", p.firstSketch, computed)
 			},
 		})
 		options.FS = memfs.New()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -60,7 +59,16 @@ func (p *partition) getSummary() wire.Summary {
 // newListFilter returns the condition for the records of a List.
 func newListFilter(request *wire.Request) func(wire.RecordID) bool {
 	control := request.Control
+	// Nearly every record is outside a selection, and a bit set shows that without a search.
+	const bitCount = 1 << 14
+	candidates := newBitSet(bitCount)
+	for _, id := range control.Selection {
+		candidates.add(int(id % bitCount))
+	}
 	return func(record wire.RecordID) bool {
+		if len(control.Selection) > 0 && !candidates.contains(int(record.GetShortID()%bitCount)) {
+			return false
+		}
 		return control.Selection.ContainsRecord(record) && !control.SkippedBuckets.ContainsRecord(record) &&
 			record.Compare(request.Record) >= 0
 	}
@@ -70,10 +78,13 @@ func newListFilter(request *wire.Request) func(wire.RecordID) bool {
 // The caller holds controlMutex.
 func (p *partition) listRecords(v view, isSelected func(wire.RecordID) bool, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
 	p.mutex.Lock()
-	records := p.committed.listRecords()
+	records := p.committed.listRecords(isSelected)
 	p.mutex.Unlock()
-	records = slices.AppendSeq(records, maps.Keys(p.undecided))
-	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return !isSelected(record) })
+	for record := range p.undecided {
+		if isSelected(record) {
+			records = append(records, record)
+		}
+	}
 	// One further record shows that the page is not the last. An undecided one may occur twice.
 	records = slices.Compact(sortLowestRecords(records, limit+1+len(p.undecided)))
 

@@ -27,18 +27,39 @@ func (r *Replica) handleSketch(request *wire.Request, reply *wire.Reply) wire.St
 	}
 	r.recordInspection(p)
 	reply.State = p.getState()
-	reply.Control = &wire.ControlReply{BootID: bootID, Sketch: p.buildSketch(int(arguments.CellCount))}
+	reply.Control = &wire.ControlReply{BootID: bootID, Sketch: p.getSketch(int(arguments.CellCount))}
 	return wire.StatusOK
 }
 
-// buildSketch hashes the records for each call, so that sketches cost no memory and no time in a write.
-// The caller holds p.mutex.
-func (p *partition) buildSketch(cellCount int) *wire.Sketch {
-	if len(p.undecided) > wire.MaxListEntryCount {
+// minKeptRecordCount records take ten times the memory of partition.firstSketch.
+const minKeptRecordCount = 100
+
+// getSketch returns the body of a reply. The caller holds p.mutex.
+func (p *partition) getSketch(cellCount int) (result *wire.Sketch) {
+	switch {
+	case len(p.undecided) > wire.MaxListEntryCount:
 		return &wire.Sketch{RecordCount: uint32(p.committed.count)}
+	case cellCount == wire.FirstSketchCellCount && p.committed.count >= minKeptRecordCount:
+		if p.firstSketch == nil {
+			p.firstSketch = p.buildSketch(cellCount)
+		}
+		result = new(*p.firstSketch)
+		result.Cells = slices.Clone(result.Cells)
+	default:
+		result = p.buildSketch(cellCount)
 	}
+	result.RecordCount = uint32(p.committed.count)
+	for record := range p.undecided {
+		result.UndecidedIDs = append(result.UndecidedIDs, record.GetShortID())
+	}
+	slices.Sort(result.UndecidedIDs)
+	result.UndecidedIDs = slices.Compact(result.UndecidedIDs)
+	return result
+}
+
+// buildSketch takes about 80 ns for each record.
+func (p *partition) buildSketch(cellCount int) *wire.Sketch {
 	built := sketch.New(cellCount)
-	built.RecordCount = uint32(p.committed.count)
 	for record, committed := range p.committed.all {
 		if !committed.version.IsZero() {
 			sketch.AddVersion(built, record.GetShortID(), hashVersion(record, &committed.version, true).Lo)
@@ -49,10 +70,5 @@ func (p *partition) buildSketch(cellCount int) *wire.Sketch {
 			sketch.AddVersion(built, record.GetShortID(), hashVersion(record, &version, false).Lo)
 		}
 	}
-	for record := range p.undecided {
-		built.UndecidedIDs = append(built.UndecidedIDs, record.GetShortID())
-	}
-	slices.Sort(built.UndecidedIDs)
-	built.UndecidedIDs = slices.Compact(built.UndecidedIDs)
 	return built
 }

@@ -13,7 +13,9 @@ func newSketchRequest(partition, cellCount uint32) wire.Request {
 	return wire.Request{Kind: wire.KindSketch, Sketch: &wire.SketchRequest{Partition: partition, CellCount: cellCount}}
 }
 
-func (f *fixture) getSketch() *wire.Sketch { return f.call(newSketchRequest(0, 48)).Control.Sketch }
+func (f *fixture) getSketch() *wire.Sketch {
+	return f.call(newSketchRequest(0, wire.FirstSketchCellCount)).Control.Sketch
+}
 
 func TestSketchShowsEveryDurableChange(t *testing.T) {
 	f, first, second := startFixture(t, newOptions(t)), newWrite(0, 1), newWrite(0, 2)
@@ -60,4 +62,35 @@ func TestBucketsServeTheAgentsOfThePreviousRelease(t *testing.T) {
 		control = &wire.ControlRequest{Partitions: []uint32{0}, Limit: 1, SkippedBuckets: skipped}
 		requireEqual(t, "entry count", len(f.call(wire.Request{Kind: wire.KindList, Control: control}).Control.Entries), expectedCount)
 	}
+}
+
+func TestKeptSketchEqualsAComputedOne(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	requireEqualSketches := func(step string) {
+		t.Helper()
+		p := &f.partitions[0]
+		expected := p.buildSketch(wire.FirstSketchCellCount)
+		expected.RecordCount = uint32(p.committed.count)
+		requireEqual(t, "sketch after "+step, f.getSketch(), expected)
+		requireEqual(t, "the sketch is kept", p.firstSketch != nil, true)
+	}
+	fillPartition := func() {
+		for number := range minKeptRecordCount {
+			f.storeAndCommit(newWrite(number*testPartitionCount, 1))
+		}
+	}
+	fillPartition()
+	requireEqualSketches("the first writes")
+	abandoned := newWrite(minKeptRecordCount*testPartitionCount, 1)
+	f.store(abandoned)
+	f.store(newWrite(0, 2))
+	requireEqualSketches("two Stores")
+	f.storeAndCommit(newWrite(0, 3))
+	requireEqualSketches("a Commit")
+	f.reopen()
+	requireEqualSketches("a restart")
+	f.sendMap(signMap(t, 2, withoutServer, nil))
+	f.sendMap(signMap(t, 3, withServer, withoutServer))
+	fillPartition()
+	requireEqualSketches("a deletion and a refill")
 }

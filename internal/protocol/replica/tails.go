@@ -14,7 +14,7 @@ import (
 // discardedTail voids the entries of its partitions from Start to the end of that segment.
 type discardedTail struct {
 	Start      storage.Location
-	Partitions partitionSet
+	Partitions bitSet
 	Exempt     []wire.RecordID `json:",omitempty"` // records of Partitions that were not decided without the tail
 }
 
@@ -62,7 +62,7 @@ func (r *Replica) discardTails() {
 	for _, start := range d.unreadableTails {
 		index := slices.IndexFunc(d.finalTails, func(tail discardedTail) bool { return tail.Start == start })
 		if index < 0 {
-			index, d.finalTails = len(d.finalTails), append(d.finalTails, discardedTail{Start: start, Partitions: newPartitionSet(len(r.partitions))})
+			index, d.finalTails = len(d.finalTails), append(d.finalTails, discardedTail{Start: start, Partitions: newBitSet(len(r.partitions))})
 		}
 		tail := &d.finalTails[index]
 		tail.Exempt = slices.DeleteFunc(tail.Exempt, func(record wire.RecordID) bool {

@@ -25,8 +25,20 @@ func New(cellCount int) *wire.Sketch {
 // AddVersion adds one version of the record with id. versionHash is uniformly distributed.
 func AddVersion(s *wire.Sketch, id wire.ShortID, versionHash uint64) {
 	addElement(s, id, versionHash)
-	s.Counters[uint32(id)*0x9e3779b1>>16%wire.SketchCounterCount] += int8(versionHash>>63)*2 - 1
+	s.Counters[getCounterIndex(id)] += getSign(versionHash)
 }
+
+// RemoveVersion reverts AddVersion.
+func RemoveVersion(s *wire.Sketch, id wire.ShortID, versionHash uint64) {
+	addElement(s, id, -versionHash)
+	s.Counters[getCounterIndex(id)] -= getSign(versionHash)
+}
+
+func getCounterIndex(id wire.ShortID) uint32 {
+	return uint32(id) * 0x9e3779b1 >> 16 % wire.SketchCounterCount
+}
+
+func getSign(versionHash uint64) int8 { return int8(versionHash>>63)*2 - 1 }
 
 func addElement(s *wire.Sketch, id wire.ShortID, weight uint64) (cellIndexes [sectionCount]int) {
 	hash := mixBits(uint64(id))

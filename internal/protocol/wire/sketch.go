@@ -9,8 +9,11 @@ import (
 // The sizes of a Sketch.
 const (
 	MinSketchCellCount = 4
-	MaxSketchCellCount = 4096
-	SketchCounterCount = 128
+	// FirstSketchCellCount suffices for about 20 differing records, which is more than a partition misses in a few seconds.
+	// A server keeps a sketch of that size up to date, and computes any other on request.
+	FirstSketchCellCount = 48
+	MaxSketchCellCount   = 4096
+	SketchCounterCount   = 128
 )
 
 // ShortID stands for the records of one partition that have it, which is nearly always only one.

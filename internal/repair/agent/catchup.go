@@ -43,6 +43,7 @@ type catchUp struct {
 	fallbackAt time.Duration // when recovering sources begin to count
 	// earlyCopiesEnded is nil unless copyDuringWait has begun to copy records, and still runs.
 	earlyCopiesEnded task.Signal
+	earlyCopier      *scan.Copier // that of copyDuringWait, until the next pass begins
 
 	takeover ownership.Takeover
 	// nextTakeoverAt spaces the retries of other agents' partitions, so that their rate does not grow with the agent count.
@@ -192,8 +193,9 @@ func (c *catchUp) copyDuringWait() {
 	}
 	copier := c.agent.newSharedCopier(c.clusterMap, c.target)
 	defer copier.Close()
+	c.earlyCopier = copier
 	copier.SkipsLargeValues = true // The first pass would repeat a transfer that outlasts the wait.
-	checkDeadline := func() error {
+	checkDeadline := func(deadline time.Duration) error {
 		if c.isCanceled || env.Now() >= deadline {
 			return errCanceled
 		}
@@ -204,10 +206,10 @@ func (c *catchUp) copyDuringWait() {
 			c.earlyCopiesEnded = env.NewSignal()
 		}
 		c.getRefillBudget().waitForCopy(env, partition)
-		return checkDeadline()
+		return checkDeadline(deadline + earlyCopyTimeout/2) // The first pass would have to list the record again.
 	}
 	_ = task.RunEach(copier.ScanSlots, task.RotateRandomly(env, behind), func(partition uint32) error { // The passes copy the rest.
-		if err := checkDeadline(); err != nil || !c.agent.roster.IsOwner(partition) {
+		if err := checkDeadline(deadline); err != nil || !c.agent.roster.IsOwner(partition) {
 			return err
 		}
 		return copier.CopyMissedRecords(partition, scan.CopySteps{
@@ -279,6 +281,10 @@ func (c *catchUp) runPass(partitions []uint32, attempt int) error {
 	rows, revocationVersions := c.agent.summarizeShared(c.clusterMap, partitions)
 	pass := newCatchUpPass(c, attempt)
 	defer pass.Close()
+	if c.earlyCopier != nil {
+		pass.InheritWindow(c.earlyCopier)
+		c.earlyCopier = nil
+	}
 	for index, row := range rows {
 		row = c.omitSourcesWithOtherLists(partitions[index], row, revocationVersions, reply.Control.RevocationVersion)
 		// The shared round does not wait for a target whose link is slower than those of its sources.

@@ -29,7 +29,7 @@ type digestRound struct {
 
 // newDigestRound returns nil if every member should send its entries.
 func (s *Pager) newDigestRound() *digestRound {
-	if s.load == nil || s.load.lastCount < min(minDigestedCount, s.PageSize) {
+	if s.load == nil || max(s.load.lastCount, len(s.selection)) < min(minDigestedCount, s.PageSize) {
 		return nil
 	}
 	var candidates quorum.Set

@@ -8,12 +8,9 @@ import (
 
 // This file limits a scan to the records that differ (docs/recovery.md, "Sketches").
 
-// maxFirstCellCount suffices for about 20 differing records, which is more than a partition misses in a few seconds.
-const maxFirstCellCount = 48
-
 // getFirstCellCount is smaller with small pages, so that a simulation's few records can exceed a sketch.
 func (s *Pager) getFirstCellCount() int {
-	return min(s.PageSize*wire.MinSketchCellCount, maxFirstCellCount)
+	return min(s.PageSize*wire.MinSketchCellCount, wire.FirstSketchCellCount)
 }
 
 // compareSketches enlarges the sketches until judge has a complete verdict, or listings are cheaper.

@@ -39,6 +39,14 @@ func newCopyWindow(runtime task.Runtime, getMaxBytes func() int) *copyWindow {
 	return &copyWindow{runtime: runtime, getMaxBytes: getMaxBytes, limit: minWindowCount}
 }
 
+// InheritWindow lets c start at the rate that previous, which has just copied to the same target, has reached.
+func (c *Copier) InheritWindow(previous *Copier) {
+	own, inherited := c.batches.window, previous.batches.window
+	own.limit = inherited.limit
+	own.payloadBytes = inherited.payloadBytes
+	own.idleUploadDuration = inherited.idleUploadDuration
+}
+
 func (w *copyWindow) getRecordBytes() int { return w.payloadBytes + recordOverheadBytes }
 
 func (w *copyWindow) getBatchLimit() int {

@@ -65,7 +65,10 @@ func (k *Keeper) startRequest(s *server) {
 		defer k.hasWork.Notify()
 		sentAt := k.env.Now()
 		reply, err := k.caller.Call(s.Server, request)
-		s.adaptBatchSize(len(members), k.env.Now()-sentAt)
+		// The other kinds wait for fsyncs, which smaller batches would only multiply.
+		if request.Kind == wire.KindReportTerms {
+			s.adaptBatchSize(len(members), k.env.Now()-sentAt)
+		}
 		s.state = idle
 		switch {
 		case err == nil && len(members) == 0:
