@@ -15,6 +15,8 @@ const (
 	maxBatchGrowth   = 4
 	// batchDuration exceeds that of the summaries, whose queue would otherwise keep these batches at their minimum.
 	batchDuration = remote.CallTimeout / 2
+	// syncAllowance is the time beyond that which a request may spend on fsyncs. Smaller batches would only multiply those.
+	syncAllowance = time.Second
 
 	// changeInterval is the least time between two polls of a server after it has reported a change or has failed.
 	changeInterval = time.Second
@@ -65,10 +67,11 @@ func (k *Keeper) startRequest(s *server) {
 		defer k.hasWork.Notify()
 		sentAt := k.env.Now()
 		reply, err := k.caller.Call(s.Server, request)
-		// The other kinds wait for fsyncs, which smaller batches would only multiply.
-		if request.Kind == wire.KindReportTerms {
-			s.adaptBatchSize(len(members), k.env.Now()-sentAt)
+		duration := k.env.Now() - sentAt
+		if request.Kind != wire.KindReportTerms && err == nil && duration > batchDuration {
+			duration = max(batchDuration, duration-syncAllowance)
 		}
+		s.adaptBatchSize(len(members), duration)
 		s.state = idle
 		switch {
 		case err == nil && len(members) == 0:
