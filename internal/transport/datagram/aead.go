@@ -33,13 +33,18 @@ func newAEAD(key []byte) *syntheticNonceAEAD {
 
 // sealPlaintext appends the nonce, the ciphertext and the tag to output. associatedData must be empty or encode its own length.
 func (a *syntheticNonceAEAD) sealPlaintext(output, plaintext, associatedData []byte) []byte {
+	return a.sealSummarized(output, plaintext, plaintext, associatedData)
+}
+
+// sealSummarized is sealPlaintext, but hashes summary instead of plaintext. Two plaintexts must never have the same summary.
+func (a *syntheticNonceAEAD) sealSummarized(output, plaintext, summary, associatedData []byte) []byte {
 	var salt [nonceBytes]byte
 	rand.Read(salt[:])
 	hash := sha256.New()
 	hash.Write(a.nonceKey[:])
 	hash.Write(salt[:])
 	hash.Write(associatedData)
-	hash.Write(plaintext)
+	hash.Write(summary)
 	var digest [sha256.Size]byte
 	output = append(output, hash.Sum(digest[:0])[:nonceBytes]...) // The truncation rules out a length extension.
 	return a.gcm.Seal(output, output[len(output)-nonceBytes:], plaintext, associatedData)

@@ -108,7 +108,10 @@ type Header struct {
 }
 
 // Sealer holds the buffers in which datagrams are built. Its zero value is ready to use.
-type Sealer struct{ envelope, plaintext, output [MaxBytes]byte }
+type Sealer struct {
+	envelope, plaintext, output [MaxBytes]byte
+	summary                     [sealedHeaderBytes + sha256.Size]byte
+}
 
 // SealMessage passes each datagram of a message to emit, which must not retain it.
 func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, payload []byte, emit func([]byte)) {
@@ -126,25 +129,38 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 	if len(payload) > capacity {
 		capacity -= contentIDBytes
 		count = (len(payload) + capacity - 1) / capacity
-		prefix = binary.BigEndian.AppendUint64(prefix, computeContentID(envelope.ID, payload))
+		digest := hashPayload(envelope.ID, payload)
+		prefix = append(prefix, digest[:contentIDBytes]...)
+		copy(s.summary[sealedHeaderBytes:], digest[:])
 	}
 	associatedData := envelope.appendTo(s.envelope[:0])
 	output := append(s.output[:0], associatedData...)
 	for index := range count {
 		prefix[sealedHeaderBytes-2], prefix[sealedHeaderBytes-1] = byte(index), byte(count)
 		data := payload[index*capacity : min((index+1)*capacity, len(payload))]
-		emit(ciphers[envelope.Type].sealPlaintext(output, append(prefix, data...), associatedData))
+		plaintext := append(prefix, data...)
+		summary := plaintext
+		if count > 1 { // The envelope, the header and the payload's hash determine the fragment, which spares it a second hash.
+			summary = s.summary[:]
+			copy(summary, prefix[:sealedHeaderBytes])
+		}
+		emit(ciphers[envelope.Type].sealSummarized(output, plaintext, summary, associatedData))
 	}
 }
 
 // computeContentID authenticates a whole payload, and keeps the fragments of different replies to one request apart.
 // Unlike a random ID, it lets the fragments of identical replies complete each other after a loss.
 func computeContentID(id MessageID, payload []byte) uint64 {
+	digest := hashPayload(id, payload)
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func hashPayload(id MessageID, payload []byte) (digest [sha256.Size]byte) {
 	hash := sha256.New()
 	hash.Write(id[:])
 	hash.Write(payload)
-	var digest [sha256.Size]byte
-	return binary.BigEndian.Uint64(hash.Sum(digest[:0]))
+	hash.Sum(digest[:0])
+	return digest
 }
 
 // NewRejection returns the rejection of the request with the given ID. It is shorter than any request.

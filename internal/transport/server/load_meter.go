@@ -8,17 +8,17 @@ import (
 const (
 	// A server is busy after a loadWindow with datagrams from busyClientCount clients. Only then can a delay collect
 	// further requests. A few clients that wait for each reply would be slowed by it, however many requests they send.
-	loadWindow      = 20 * time.Millisecond
-	busyClientCount = 64
+	loadWindow      = 40 * time.Millisecond
+	busyClientCount = 128
 	// A busy server reads its socket once in maxPollInterval, or as soon as it expects pollDatagramCount datagrams.
 	maxPollInterval   = time.Millisecond
-	pollDatagramCount = busyClientCount / 2
+	pollDatagramCount = busyClientCount / 4
 )
 
 // loadMeter tells whether a server is busy. Only isBusy is safe for concurrent use.
 type loadMeter struct {
 	windowStart                time.Duration
-	clientBits                 [16]uint64 // a Bloom filter with one hash
+	clientBits                 [32]uint64 // a Bloom filter with one hash
 	clientCount, datagramCount int
 
 	pollInterval time.Duration

@@ -11,7 +11,7 @@ func TestOnlyManyClientsMakeAServerBusy(t *testing.T) {
 		clientCount, datagramsPerSecond int
 		expected                        time.Duration
 	}{
-		"a few clients at a high rate": {clientCount: 32, datagramsPerSecond: 100_000},
+		"a few clients at a high rate": {clientCount: 100, datagramsPerSecond: 100_000},
 		"many clients at a low rate":   {clientCount: 100_000, datagramsPerSecond: 2_000},
 		"many clients":                 {clientCount: 100_000, datagramsPerSecond: 10_000, expected: maxPollInterval},
 		"many clients at a high rate":  {clientCount: 100_000, datagramsPerSecond: 100_000, expected: 320 * time.Microsecond},
