@@ -88,7 +88,7 @@ func (d DirectoryFS) openFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newOSFile(file)
+	return osFile{file}, nil
 }
 
 // Rename implements FS.
@@ -112,6 +112,8 @@ func (d DirectoryFS) List() ([]string, error) {
 // SyncDirectory implements FS.
 func (d DirectoryFS) SyncDirectory() error { return atomicfile.SyncDirectory(string(d)) }
 
+type osFile struct{ *os.File }
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
@@ -120,9 +122,8 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// isSameFile reports whether the name of file still refers to it.
-func isSameFile(file *os.File) bool {
-	opened, openedErr := file.Stat()
-	named, namedErr := os.Stat(file.Name())
+func (f osFile) IsLinked() bool {
+	opened, openedErr := f.Stat()
+	named, namedErr := os.Stat(f.Name())
 	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
