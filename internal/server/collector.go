@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/xp"
 )
 
 const (
@@ -15,22 +16,37 @@ const (
 	headroomBytes = 24 << 20
 	minGCPercent  = 20
 	maxGCPercent  = 100
+	// Under load it may instead grow by what one second allocates, up to maxBusyHeadroomBytes.
+	maxBusyHeadroomBytes = 64 << 20
+	// gcPercentStep keeps a fluctuating load from changing the percentage in every interval.
+	gcPercentStep = 100
+	// minHeapBytes is the size to which the runtime applies the percentage if the live heap is smaller.
+	minHeapBytes = 4 << 20
 )
 
-// tuneCollector keeps a large heap from doubling between collections, until ctx ends. The heap is
-// mostly the index and idle connections, and requests allocate almost nothing. See journal/connections.md.
+// tuneCollector keeps a large heap from doubling between collections, and a small one from being collected many times
+// a second, until ctx ends. The heap is mostly the index and idle connections. See journal/connections.md and journal/server-speed.md.
 func tuneCollector(ctx context.Context) {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for current := maxGCPercent; clock.Sleep(ctx, tuningInterval); {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	runtimemetrics.Read(samples)
+	for current := maxGCPercent; ; {
+		previousBytes := samples[1].Value.Uint64()
+		if !clock.Sleep(ctx, tuningInterval) {
+			return
+		}
 		runtimemetrics.Read(samples)
+		bytesPerSecond := (samples[1].Value.Uint64() - previousBytes) * uint64(time.Second/tuningInterval)
 		// SetGCPercent stops the world, so an unchanged value is not set again.
-		if percent := getGCPercent(samples[0].Value.Uint64()); percent != current {
+		if percent := getGCPercent(samples[0].Value.Uint64(), bytesPerSecond*uint64(xp.Get("X_GC", 1))); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func getGCPercent(liveBytes uint64) int {
-	return int(min(max(100*headroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
+func getGCPercent(liveBytes, allocatedBytesPerSecond uint64) int {
+	liveBytes = max(liveBytes, minHeapBytes)
+	idlePercent := min(max(100*headroomBytes/liveBytes, minGCPercent), maxGCPercent)
+	busyPercent := 100 * min(allocatedBytesPerSecond, maxBusyHeadroomBytes) / liveBytes
+	return int(max(idlePercent, busyPercent/gcPercentStep*gcPercentStep))
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -33,10 +35,22 @@ type retentionKey struct {
 	version wire.Version
 }
 
-type retentionDeadline struct {
-	key       retentionKey
-	expiresAt time.Duration
+// getHash covers every field in which two versions of one record normally differ.
+func (k *retentionKey) getHash() uint64 {
+	entry := storage.Entry{Record: k.record, Version: k.version}
+	return entry.GetFingerprint() ^ bits.RotateLeft64(k.version.Sequence, 32) ^ binary.LittleEndian.Uint64(k.version.TableDigest[:])
 }
+
+// retainedVersion stays in its block until it expires, even if it is dropped earlier.
+type retainedVersion struct {
+	key retentionKey
+	retainedValue
+	expiresAt time.Duration
+	next      *retainedVersion // with the same hash
+}
+
+// retentionBlockSize is the number of versions that are allocated together.
+const retentionBlockSize = 64
 
 // retention holds superseded versions for Fetch. Over its byte limit it drops the oldest.
 // It owns the locations that it holds, and releases them.
@@ -45,11 +59,12 @@ type retention struct {
 	duration time.Duration
 	maxBytes int
 
-	mutex     sync.Mutex
-	versions  map[retentionKey]retainedValue
-	deadlines []retentionDeadline // in order of arrival
-	usedBytes int
-	diskBytes int64 // the cost of the locations
+	mutex sync.Mutex
+	// A map would allocate each key separately, because a retentionKey exceeds 128 bytes.
+	versionsByHash map[uint64]*retainedVersion
+	blocks         [][]retainedVersion // in order of arrival; none is empty
+	usedBytes      int
+	diskBytes      int64 // the cost of the locations
 }
 
 type retainedValue struct {
@@ -65,13 +80,17 @@ func (t *retention) addVersion(now time.Duration, record wire.RecordID, held hel
 	key := retentionKey{record, held.version}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.versions == nil {
-		t.versions = map[retentionKey]retainedValue{}
+	if t.versionsByHash == nil {
+		t.versionsByHash = map[uint64]*retainedVersion{}
 	}
-	t.dropVersion(key)
+	t.dropVersion(&key)
+	if len(t.blocks) == 0 || len(t.blocks[len(t.blocks)-1]) == cap(t.blocks[len(t.blocks)-1]) {
+		t.blocks = append(t.blocks, make([]retainedVersion, 0, retentionBlockSize))
+	}
+	block, hash := &t.blocks[len(t.blocks)-1], key.getHash()
 	retained := retainedValue{held.location, held.payload, held.holding, held.inspectionCount}
-	t.versions[key] = retained
-	t.deadlines = append(t.deadlines, retentionDeadline{key, now + t.duration})
+	*block = append(*block, retainedVersion{key, retained, now + t.duration, t.versionsByHash[hash]})
+	t.versionsByHash[hash] = &(*block)[len(*block)-1]
 	t.usedBytes += retainedOverheadBytes + retained.getMemoryBytes()
 	t.diskBytes += held.location.GetCost()
 	for t.usedBytes > t.maxBytes {
@@ -83,8 +102,8 @@ func (t *retention) addVersion(now time.Duration, record wire.RecordID, held hel
 func (t *retention) findVersion(record wire.RecordID, version wire.Version) heldVersion {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	retained, found := t.versions[retentionKey{record, version}]
-	if !found {
+	retained, _ := t.findEntry(&retentionKey{record, version})
+	if retained == nil {
 		return heldVersion{}
 	}
 	return heldVersion{storedVersion{version, retained.location}, retained.payload, retained.holding, retained.inspectionCount}
@@ -95,9 +114,8 @@ func (t *retention) markCommitted(record wire.RecordID, version wire.Version) {
 	key := retentionKey{record, version}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if retained, found := t.versions[key]; found {
+	if retained, _ := t.findEntry(&key); retained != nil {
 		retained.holding = acceptor.HoldingCommitted
-		t.versions[key] = retained
 	}
 }
 
@@ -106,8 +124,8 @@ func (t *retention) removeVersion(record wire.RecordID, stored storedVersion) {
 	key := retentionKey{record, stored.version}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.versions[key].location == stored.location {
-		t.dropVersion(key)
+	if retained, _ := t.findEntry(&key); retained != nil && retained.location == stored.location {
+		t.dropVersion(&key)
 	}
 }
 
@@ -116,7 +134,7 @@ func (t *retention) removeVersion(record wire.RecordID, stored storedVersion) {
 func (t *retention) expireVersions(now time.Duration) {
 	for isExpired := true; isExpired; {
 		t.mutex.Lock()
-		if isExpired = len(t.deadlines) > 0 && t.deadlines[0].expiresAt <= now; isExpired {
+		if isExpired = len(t.blocks) > 0 && t.blocks[0][0].expiresAt <= now; isExpired {
 			t.dropOldest()
 		}
 		t.mutex.Unlock()
@@ -124,23 +142,43 @@ func (t *retention) expireVersions(now time.Duration) {
 }
 
 func (t *retention) dropOldest() {
-	t.dropVersion(t.deadlines[0].key)
-	t.deadlines = t.deadlines[1:]
+	t.dropVersion(&t.blocks[0][0].key)
 	t.usedBytes -= retainedOverheadBytes
-	if len(t.deadlines) == 0 {
-		t.versions, t.deadlines = nil, nil // frees the memory of a burst
+	if t.blocks[0] = t.blocks[0][1:]; len(t.blocks[0]) == 0 {
+		t.blocks[0] = nil
+		t.blocks = t.blocks[1:]
+	}
+	if len(t.blocks) == 0 {
+		t.versionsByHash, t.blocks = nil, nil // frees the memory of a burst
 	}
 }
 
-func (t *retention) dropVersion(key retentionKey) {
-	retained, found := t.versions[key]
-	if !found {
-		return
+// findEntry returns nil if key is not retained. previous precedes the result in its hash's chain, or is nil.
+func (t *retention) findEntry(key *retentionKey) (retained, previous *retainedVersion) {
+	retained = t.versionsByHash[key.getHash()]
+	for retained != nil && retained.key != *key {
+		retained, previous = retained.next, retained
 	}
-	delete(t.versions, key)
+	return retained, previous
+}
+
+func (t *retention) dropVersion(key *retentionKey) {
+	retained, previous := t.findEntry(key)
+	switch {
+	case retained == nil:
+		return
+	case previous != nil:
+		previous.next = retained.next
+	case retained.next != nil:
+		t.versionsByHash[key.getHash()] = retained.next
+	default:
+		delete(t.versionsByHash, key.getHash())
+	}
 	t.usedBytes -= retained.getMemoryBytes()
 	t.diskBytes -= retained.location.GetCost()
 	t.log.Release(retained.location)
+	retained.retainedValue = retainedValue{}
+	retained.next = nil
 }
 
 func (t *retention) getDiskBytes() int64 {
