@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/xp"
 )
 
 const (
@@ -16,8 +15,9 @@ const (
 	headroomBytes = 24 << 20
 	minGCPercent  = 20
 	maxGCPercent  = 100
-	// Under load it may instead grow by what one second allocates, up to maxBusyHeadroomBytes.
-	maxBusyHeadroomBytes = 64 << 20
+	// Where that would take over maxCollectionsPerSecond, it may grow by up to maxBusyHeadroomBytes.
+	maxCollectionsPerSecond = 6
+	maxBusyHeadroomBytes    = 64 << 20
 	// gcPercentStep keeps a fluctuating load from changing the percentage in every interval.
 	gcPercentStep = 100
 	// minHeapBytes is the size to which the runtime applies the percentage if the live heap is smaller.
@@ -37,7 +37,7 @@ func tuneCollector(ctx context.Context) {
 		runtimemetrics.Read(samples)
 		bytesPerSecond := (samples[1].Value.Uint64() - previousBytes) * uint64(time.Second/tuningInterval)
 		// SetGCPercent stops the world, so an unchanged value is not set again.
-		if percent := getGCPercent(samples[0].Value.Uint64(), bytesPerSecond*uint64(xp.Get("X_GC", 1))); percent != current {
+		if percent := getGCPercent(samples[0].Value.Uint64(), bytesPerSecond); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
@@ -47,6 +47,6 @@ func tuneCollector(ctx context.Context) {
 func getGCPercent(liveBytes, allocatedBytesPerSecond uint64) int {
 	liveBytes = max(liveBytes, minHeapBytes)
 	idlePercent := min(max(100*headroomBytes/liveBytes, minGCPercent), maxGCPercent)
-	busyPercent := 100 * min(allocatedBytesPerSecond, maxBusyHeadroomBytes) / liveBytes
+	busyPercent := 100 * min(allocatedBytesPerSecond/maxCollectionsPerSecond, maxBusyHeadroomBytes) / liveBytes
 	return int(max(idlePercent, busyPercent/gcPercentStep*gcPercentStep))
 }

@@ -177,8 +177,16 @@ func TestMonitorReportsReadinessAndMetrics(t *testing.T) {
 
 func TestGCPercentFallsAsTheHeapGrows(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: 100, 24 << 20: 100, 48 << 20: 50, 1 << 30: 20} {
-		if actual := getGCPercent(liveBytes); actual != expected {
+		if actual := getGCPercent(liveBytes, 0); actual != expected {
 			t.Errorf("getGCPercent(%d) = %d, expected %d", liveBytes, actual, expected)
+		}
+	}
+}
+
+func TestGCPercentOfASmallHeapRisesWithTheAllocationRate(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{16 << 20: 400, 1 << 30: 20} {
+		if actual := getGCPercent(liveBytes, 1<<30); actual != expected {
+			t.Errorf("at 1 GiB/s, getGCPercent(%d) = %d, expected %d", liveBytes, actual, expected)
 		}
 	}
 }

@@ -42,10 +42,13 @@ type Reassembler struct {
 // Rotate discards the partial messages that began before its previous call.
 func (r *Reassembler) Rotate() { r.current, r.previous, r.addedBytes = nil, r.current, 0 }
 
+// GetWholePayload returns the payload of a message that has no other fragment. It aliases f.
+func (f *Fragment) GetWholePayload() (payload []byte, isWhole bool) { return f.data, f.Count == 1 }
+
 // AddFragment returns the payload of the message that fragment completes. The payload may alias fragment.
 func (r *Reassembler) AddFragment(sender Keys, id MessageID, fragment Fragment) (payload []byte, isComplete bool) {
-	if fragment.Count == 1 {
-		return fragment.data, true
+	if payload, isWhole := fragment.GetWholePayload(); isWhole {
+		return payload, true
 	}
 	if r.addedBytes >= r.GenerationBytes {
 		r.Rotate()

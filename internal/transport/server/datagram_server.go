@@ -70,7 +70,7 @@ type DatagramServer struct {
 
 	reassemblyMutex sync.Mutex
 	reassembler     datagram.Reassembler
-	rotateAt        time.Duration
+	rotateAt        atomic.Int64 // written under reassemblyMutex
 
 	unflushed unflushedList[*datagramResponder]
 }
@@ -139,10 +139,14 @@ func (s *DatagramServer) findSession(now time.Time, sender netip.AddrPort, cooki
 
 // addFragment returns the payload of the message that fragment completes.
 func (s *DatagramServer) addFragment(r *datagramResponder, fragment datagram.Fragment) (payload []byte, isComplete bool) {
+	isRotationDue := func() bool { return int64(r.receivedAt) >= s.rotateAt.Load() }
+	if payload, isWhole := fragment.GetWholePayload(); isWhole && !isRotationDue() {
+		return payload, true
+	}
 	s.reassemblyMutex.Lock()
 	defer s.reassemblyMutex.Unlock()
-	if r.receivedAt >= s.rotateAt {
-		s.rotateAt = r.receivedAt + reassemblyGenerationTime
+	if isRotationDue() {
+		s.rotateAt.Store(int64(r.receivedAt + reassemblyGenerationTime))
 		s.reassembler.Rotate()
 	}
 	return s.reassembler.AddFragment(r.session.Keys, r.id, fragment)

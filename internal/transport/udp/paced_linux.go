@@ -22,11 +22,9 @@ type pacedSocket struct {
 	*Socket
 	file, epoll *os.File
 
-	// receiveMutex makes each batch a contiguous part of the socket's queue, so that a client's requests mostly keep their order.
-	receiveMutex sync.Mutex
-	newHandler   func() BatchHandler
-	idleHelpers  chan *receiver // nil stands for one that has never run
-	helpers      sync.WaitGroup
+	newHandler  func() BatchHandler
+	idleHelpers chan *receiver // nil stands for one that has never run
+	helpers     sync.WaitGroup
 }
 
 // receiver is the state of one goroutine that reads the socket.
@@ -142,9 +140,7 @@ func (s *pacedSocket) pollSocket(watch *socketWatch, r *receiver, first PacedHan
 
 // handleBatch reports false if it has emptied the socket.
 func (s *pacedSocket) handleBatch(descriptor uintptr, r *receiver) (isFull bool) {
-	s.receiveMutex.Lock()
 	count := r.vector.receive(descriptor)
-	s.receiveMutex.Unlock()
 	if count < vectorLength {
 		r.fullCount = 0
 	} else if r.fullCount++; r.fullCount%backlogBatchCount == 0 {
