@@ -138,7 +138,7 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 	for index := range count {
 		prefix[sealedHeaderBytes-2], prefix[sealedHeaderBytes-1] = byte(index), byte(count)
 		data := payload[index*capacity : min((index+1)*capacity, len(payload))]
-		plaintext := append(prefix, data...)
+		plaintext := s.plaintext[:len(prefix)+copy(s.plaintext[len(prefix):], data)] // It starts with prefix.
 		summary := plaintext
 		if count > 1 { // The envelope, the header and the payload's hash determine the fragment, which spares it a second hash.
 			summary = s.summary[:]
