@@ -1,6 +1,13 @@
 package mutation
 
-import "testing"
+import (
+	"bytes"
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
 
 const moduleDirectory = "../../.."
 
@@ -12,7 +19,21 @@ func TestEveryMutationMatchesTheSource(t *testing.T) {
 		if m.NeedsSchedule && m.Test == "" {
 			t.Errorf("%s needs a schedule, but names no test", m.Name)
 		}
+		if m.Test != "" && !definesTest(t, cmp.Or(m.TestPackage, "internal/harness/simulation"), m.Test) {
+			t.Errorf("%s names %s, which its package does not define", m.Name, m.Test)
+		}
 	}
+}
+
+func definesTest(t *testing.T, packagePath, testName string) bool {
+	paths, err := filepath.Glob(filepath.Join(moduleDirectory, packagePath, "*_test.go"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.ContainsFunc(paths, func(path string) bool {
+		source, err := os.ReadFile(path)
+		return err == nil && bytes.Contains(source, []byte("\nfunc "+testName+"("))
+	})
 }
 
 func TestMutationThatMatchesNothingIsAnError(t *testing.T) {

@@ -24,7 +24,7 @@ func init() {
 		{
 			Name: "incomplete-member-counts-toward-quorum", File: "internal/protocol/register/sources.go",
 			Old: "state != wire.StateIncomplete ||", New: "state <= wire.StateIncomplete ||",
-			Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
+			Test: "TestIncompleteHolderCountsOnlyIfTheCatchUpAllowsIt", TestPackage: "./internal/protocol/register",
 		},
 	})
 }

@@ -89,7 +89,7 @@ var repairBallotMutations = []Mutation{
 		Old: "= restored.Requests", New: "= nil",
 	},
 	{
-		Name: "restore-outranks-returned-disks", File: "admin/recovery/survey_sources.go", Test: "TestRepairScriptsPassWithBallots",
+		Name: "restore-outranks-returned-disks", File: "admin/recovery/survey_sources.go", Test: "TestReturnedDisksDisputeAHigherRestoredVersion",
 		Old: "cluster.GetTermEpoch(version.RecordBallot.Term) > g.earlier.ResumedEpoch", New: "cluster.GetTermEpoch(0) > 0",
 	},
 }

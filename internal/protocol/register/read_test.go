@@ -158,6 +158,17 @@ func TestRecoveringSourcesNeverExcludeVouchedVersion(t *testing.T) {
 	f.checkRead(2, 1)
 }
 
+func TestIncompleteHolderCountsOnlyIfTheCatchUpAllowsIt(t *testing.T) {
+	for counted, isDone := range map[quorum.Set]bool{0: false, 1 << 6: true} {
+		f := startFixture(t, NewRead(wire.RecordID{}, ReadOptions{CatchUp: &CatchUp{CountedIfIncomplete: counted}}), 9, 9)
+		f.answer(wire.KindRead, attachValue(makeReport(1, 2), 2), 0, 1, 2, 3, 4, 5)
+		f.answer(wire.KindRead, wire.Reply{State: wire.StateIncomplete}, 6)
+		f.tick()
+		f.answer(wire.KindStore, wire.Reply{State: wire.StateIncomplete}, 6)
+		f.checkDone(isDone)
+	}
+}
+
 func TestRefutedForgersDoNotLeaveRecordUndecided(t *testing.T) {
 	for _, isClaimTrue := range []bool{false, true} {
 		f := startFixture(t, NewRead(wire.RecordID{}, ReadOptions{CatchUp: &CatchUp{CountedIfIncomplete: 1 << 8, RecoveringSources: true}}), 9, 9)
