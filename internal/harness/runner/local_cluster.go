@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/harness/fault"
@@ -32,6 +34,7 @@ type childDaemon struct {
 	*devcluster.Process
 	liarCommand []string // nil for a server that runs the product binary
 	isKilled    atomic.Bool
+	killCount   atomic.Int64
 }
 
 func (s *childDaemon) getBehaviorFile() string {
@@ -54,12 +57,26 @@ func (s *childDaemon) Start() error {
 
 // Kill fails if the server has exited by itself, which a restart would otherwise hide.
 func (s *childDaemon) Kill() error {
+	s.killCount.Add(1)
 	if !s.isKilled.Swap(true) {
 		if err := checkIsRunning(s.Process); err != nil {
 			return err
 		}
 	}
 	return s.Process.Kill()
+}
+
+// WaitUntilReady goes on waiting if a later fault kills the server meanwhile.
+func (s *childDaemon) WaitUntilReady(ctx context.Context) error {
+	const retryInterval = 50 * time.Millisecond
+	for {
+		killCount, wasKilled := s.killCount.Load(), s.isKilled.Load()
+		err := s.Process.WaitUntilReady(ctx)
+		isInterrupted := wasKilled || s.killCount.Load() != killCount
+		if err == nil || !isInterrupted || !clock.Sleep(ctx, retryInterval) {
+			return err
+		}
+	}
 }
 
 func checkIsRunning(process *devcluster.Process) error {

@@ -27,6 +27,8 @@ const (
 	// datagramClientSocketCount allows for the connections that large values need.
 	datagramClientSocketCount = 30
 	enrollTimeout             = 2 * time.Minute // for each client
+	// concurrentEnrollCount clients keep about four cores busy with handshakes at a round trip of 30 ms.
+	concurrentEnrollCount = 12
 )
 
 // Machine is one of the Count machines that generate load.
@@ -91,7 +93,7 @@ func Enroll(ctx context.Context, s *scenario.Scenario, options Options, machine 
 func (e *experiment) enrollClients(ctx context.Context, shard load.Shard) error {
 	startedAt, indexes := time.Now(), shard.ListClients(&e.Plan)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentConnectCount)
+	group.SetLimit(concurrentEnrollCount)
 	for _, index := range indexes {
 		if ctx.Err() == nil {
 			group.Go(func() error { return e.enrollClient(ctx, index) })
