@@ -68,3 +68,20 @@ func TestPausedServerGetsOneProbeWithoutPacketLoss(t *testing.T) {
 		s.expectAtMost("the probe count", float64(probeCount), float64(len(paused)))
 	})
 }
+
+// A congested server drops datagrams of every size. Handshakes would congest it further, so none may outlast the loss.
+func TestRandomLossLeavesTheClientOnDatagrams(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.runFor(time.Second)
+		s.firewalls = []*firewall{{func(*packet) bool { return s.drawBool(0.25) }}}
+		s.runAtRate(2, 10*time.Second)
+		s.measureWrite(20_000)
+		s.firewalls = nil
+		s.runFor(10 * time.Second)
+		later := s.measureTraffic(func() { s.measureWrite(20_000) })
+		s.expectAtMost("the dial count after the loss", later.dialCount, 0)
+		tlsRequestCount := s.workstation.client.Stats().TLSRequestCount
+		s.runAtRate(2, 10*time.Second)
+		s.expectAtMost("the count of later requests over TLS", float64(s.workstation.client.Stats().TLSRequestCount-tlsRequestCount), 0)
+	})
+}

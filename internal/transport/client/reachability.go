@@ -13,10 +13,13 @@ import (
 //
 // Silence alone never moves it back, because a stopped server is silent too. A stalled operation starts a check
 // of each silent member: a probe, a handshake, and another probe. The path is bad if only the handshake succeeds.
+// Both probes are repeated, because a congested server drops datagrams, and handshakes would congest it further.
 
 const (
 	// minProbeTimeout is long, because a starved client or a long queue must not look like a firewall.
 	minProbeTimeout = time.Second
+	// A check's probe is sent again after probeRepetitionInterval, at each tick within minProbeTimeout.
+	probeRepetitionInterval = tickInterval / 2
 	// In an outage, a client checks n servers at once, and then one in each checkInterval. It
 	// checks one server once in recheckInterval, and replaces its rejected cookie once in replacementInterval.
 	checkInterval       = 2 * time.Second
@@ -31,6 +34,7 @@ type probeState struct {
 	address                        netip.AddrPort // for datagrams
 	probeDueAt                     time.Duration  // 0 unless a probe awaits its answer
 	checkedConnection              *connection    // has succeeded just before that probe; may be nil
+	probeRepetitionAt              time.Duration  // when that probe is sent again
 	extraProbeCount                int            // since the last reply
 	nextCheckAt, nextReplacementAt time.Duration
 	stalledAt                      time.Duration // when a stalled operation last waited for a datagram of this server
@@ -81,7 +85,17 @@ func (r *route) mayHaveLostDatagramsLocked(now time.Duration) bool {
 // A slow one shows a queue, in which the probe will wait too.
 func (r *route) sendProbeLocked(now, handshakeDuration time.Duration) {
 	r.probeDueAt, r.checkedConnection = now+max(minProbeTimeout, 2*handshakeDuration), nil
+	r.probeRepetitionAt = now + probeRepetitionInterval
 	r.transmitProbeLocked(now, r.probeDueAt+lateReplyTime)
+}
+
+// repeatProbeLocked applies only to a check, and not in an outage or behind the client's own queue.
+func (r *route) repeatProbeLocked(now time.Duration) {
+	isDue := now >= r.probeRepetitionAt && now < r.probeDueAt && r.probeDueAt-now < minProbeTimeout
+	if isDue && r.isUsable.Load() && r.client.hasRecentContactLocked(now) && now >= r.congestedUntil {
+		r.probeRepetitionAt = now + probeRepetitionInterval
+		r.transmitProbeLocked(now, r.probeDueAt+lateReplyTime)
+	}
 }
 
 func (r *route) transmitProbeLocked(now, expiresAt time.Duration) *message {

@@ -20,6 +20,10 @@ const (
 	// smallMessageBytes are lost for more than b servers within largeLossInterval, such messages use TLS for limitTime.
 	smallMessageBytes = 5 << 10
 	largeLossInterval = time.Second
+	// Small messages that are lost for more than b servers within smallLossInterval show congestion instead of a short
+	// queue. The limit then lasts only for congestedLimitTime, so that its handshakes do not outlast their cause.
+	smallLossInterval  = 10 * time.Second
+	congestedLimitTime = time.Second
 	// syncMargin is how long after its probe's reply a Store's acknowledgement may still arrive.
 	syncMargin = 5 * time.Millisecond
 	limitTime  = time.Minute
@@ -117,12 +121,42 @@ func (m *message) getSize() int { return max(len(m.payload), m.replyFragmentByte
 // or only a part of its reply has arrived. A delay in the network never gives that proof.
 func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLimit bool) {
 	r, c := m.route, m.route.client
-	if m.getSize() <= smallMessageBytes || m.attempt.IsBehindUpload { // An upload's queue drops requests of any size.
+	if m.attempt.IsBehindUpload { // An upload's queue drops requests of any size.
+		return false
+	}
+	if m.getSize() <= smallMessageBytes {
+		m.recordSmallLossLocked(now)
 		return false
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {
 		c.limitedUntil.Store(int64(now + limitTime))
+		c.shortenLimitIfCongestedLocked(now)
 	}
 	r.lastLargeLossAt = now
 	return m.getSize() > c.getSizeLimit(now)
+}
+
+// recordSmallLossLocked ignores a message that may have shared the client's link with large values.
+func (m *message) recordSmallLossLocked(now time.Duration) {
+	c := m.route.client
+	if !m.isBehindValues && c.backlog.downloadingAt < m.sentAt[0]-largeLossInterval {
+		m.route.lastSmallLossAt = now
+		c.shortenLimitIfCongestedLocked(now)
+	}
+}
+
+func (c *Client) shortenLimitIfCongestedLocked(now time.Duration) {
+	limitedUntil := int64(now + congestedLimitTime)
+	if c.limitedUntil.Load() <= limitedUntil {
+		return
+	}
+	lossyCount := 0
+	for _, r := range c.routes {
+		if r.lastSmallLossAt != 0 && now-r.lastSmallLossAt < smallLossInterval {
+			lossyCount++
+		}
+	}
+	if lossyCount > c.Thresholds.Faults {
+		c.limitedUntil.Store(limitedUntil)
+	}
 }

@@ -64,6 +64,7 @@ type route struct {
 	windowState
 
 	lastReplyAt, lastExpiryAt           time.Duration
+	lastSmallLossAt                     time.Duration // see recordSmallLossLocked
 	demandSince, congestedUntil         time.Duration
 	lastAnsweredSentAt, lastLargeLossAt time.Duration
 	reachableSince                      time.Duration // see WasServerReachable
@@ -249,6 +250,7 @@ func (r *route) failLocked(firstID, lastID uint64, err error) {
 
 func (r *route) handleTickLocked(now time.Duration) {
 	r.expireMessagesLocked(now)
+	r.repeatProbeLocked(now)
 	r.expireProbeLocked(now)
 	r.retireIfIdleLocked(now)
 	for len(r.held) > 0 && now >= r.held[0].attempt.Deadline { // The Peer reports the timeout.

@@ -1,0 +1,33 @@
+# Lost datagrams caused handshakes, which caused more loss
+
+## Problem
+
+[A rehearsal](distributed-harness.md#a-power-loss-within-a-run) of `national-tenth` ran 12,500 workstations against 12 servers, whose machines were 95% busy. For 140 s the read p99 was 50 to 190 ms.
+Then the servers' sockets overflowed, and the cluster never recovered: 8% of all operations failed, the clients dialed 1.6 million times, and 44% of the requests used TLS.
+Between the episodes the read p99 stayed near 520 ms for a minute at a time. The history was linearizable.
+
+Two rules of the client took random loss for a bad path. Each then made the congested servers compute handshakes for a minute.
+
+1. A check sent one probe before its handshake, and one after it. At a loss rate p, it dialed with probability p, and left UDP with p².
+2. One stalled message above 5 KiB sent all such messages over TLS for a minute. With values of 2 KB on average, that is one operation in twelve.
+
+## Options
+
+`scenarios/loss-burst.toml` drops 30% of the datagrams in each direction for 10 s, under 400 workstations. It has no feedback, so it shows only the clients' response. One run each, on three shared cores:
+
+| | Dials for checks | Routes that left UDP | Dials for those routes | Dials for large messages | Normal after |
+|---|---|---|---|---|---|
+| Before | 792 | 368 | 116 | 538 | Not within 16 s |
+| **Repeat both probes every 250 ms** (first three columns), **and end the limit after 1 s if small messages are lost too** (fourth) | 82 | 6 | 0 | 307 | 0 s |
+
+The two changes were measured together, but each column counts the dials of only one.
+
+| Not built | Reason |
+|---|---|
+| A server refuses handshakes while its socket overflows. | Agents need their connections most just after a restart, when the socket overflows too. |
+| No limit at all while small messages are lost | A link that has both random loss and a short queue would then deliver no large value in time. The remaining 307 dials are the price. |
+| A limit that starts short and doubles | A workstation with a short queue would pay for each discovery several times, although no small message is lost. |
+
+## What remains
+
+The fix has not run on separate machines. The machines of that rehearsal were also too small: the tunnels and the host took more than the servers did.
