@@ -19,7 +19,7 @@ func DeleteRegisters(env remote.Environment, signingKey ed25519.PrivateKey, acti
 	return publishOnce(env, signingKey, func(next *cluster.Map) error {
 		switch {
 		case !next.UsesBallots():
-			return errors.New(`writes still use the registers; run "maskstore cluster finish-upgrade" first`)
+			return errors.New(`the upgrade is unfinished; run "maskstore cluster finish-upgrade" first`)
 		case !next.HasFrozenLogs():
 			return errPublished
 		case next.BallotTime.After(activatedBy):

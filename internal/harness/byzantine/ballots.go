@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// These behaviors aim at ballots, terms and request tables. Under a map without ballots they tell no lie of their own.
+// These behaviors aim at ballots, terms and request tables.
 const (
 	// IgnorePromises promises every writer its ballot, hides pending versions and tables from it, and acknowledges every Store.
 	IgnorePromises Behavior = "ignore-promises"

@@ -16,7 +16,7 @@ type Request struct {
 	// and must return one.
 	IsUnconditional bool
 	// ReadsBase gives the Change of an unconditional request the value that it replaces, so that the new value can keep
-	// a part of it. Change gets no value for a version that never takes effect, or under a map without ballots.
+	// a part of it. Change gets no value for a version that never takes effect.
 	ReadsBase bool
 	// Expected, unless zero, is the one ETag that the request may replace. Change is called only for that ETag.
 	// Change itself tests any other condition.

@@ -15,7 +15,6 @@ type Report struct {
 	Lagging   []detection.LaggingServer `json:"lagging"`
 	Undecided []UndecidedRecord         `json:"undecided"`
 	// Backlog estimates, by server ID, the records that an active server lacks in the agent's own partitions.
-	// It is empty without ballots, because every agent then owns every partition.
 	Backlog map[string]int `json:"backlog,omitempty"`
 	// Unreachable holds the IDs of the servers whose last poll failed or showed another map. The agent cannot activate them.
 	Unreachable []string `json:"unreachable,omitempty"`
