@@ -113,3 +113,20 @@ The progress checks start no new writes, which is why they rarely showed ballots
 Fifteen have pending lists of one or two versions, and hundreds of Stores that were refused as overloaded (simulator-41). The product's limit is 65,536 versions or 256 MiB.
 In the two traces that we read, the next writer's Prepare arrived before the refused Store was repeated. A fix could repeat it at once, or exempt a version that repeats a pending ETag.
 The other two, 301065685 and 301067636, have the default limit and round trips of up to 150 ms. Some writes succeed in both, and the load may simply exceed the record's capacity. They are not diagnosed.
+
+## After the deletion of the old write protocol
+
+Every write of these seeds runs in ballots. Every seventh seed starts with the data of release 0.4.0.
+
+| Source | Seeds | Failures |
+|---|---|---|
+| 52fad041, which still has both protocols, with `--ballots by-seed` | 70,000 from 400,000,000 | 0 |
+| Just after the deletion | 16,000 from 400,100,000 | 0 |
+| The same with `--steady-writers` | 4,000 from 401,000,000 | 2 stalls |
+
+Seed 401001681 is [simulator-41](bugs/full-pending-lists-starve-steady-edits.md). In seed 401001099 the steady writers offer 3.4 times what the link carries: five values of 12 kB a second, to 14 members, at 2 Mbit/s.
+Writes keep succeeding there, but one client's remaining operations take about 5 s each and outlast the check.
+
+`maskstore-harness mutate` ran for all 166 mutations, with at most 200 to 4,000 seeds each instead of 200,000. Ten were caught by nothing, and are caught again:
+inspections or floors masked three flaws in their scripts, two mutations no longer compiled, one named a deleted test, and early copies hid four flaws of the bulk copies.
+For 15 others, the named test fails but 200 seeds gave no wrong answer; the full search was not run.

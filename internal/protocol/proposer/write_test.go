@@ -334,3 +334,12 @@ func TestPlainWriteThatReadsItsBaseDerivesFromTheVersionThatItReplaces(t *testin
 		t.Fatalf("Write sent %+v and returned %v, expected one value for each exclusive ballot's base", env.sent, err)
 	}
 }
+
+func TestUnconditionalWriteStoresNothingAtTheMaximumCounter(t *testing.T) {
+	env := &scriptedEnvironment{}
+	env.addPrepare(2, true, makeState(makeETag(math.MaxUint64), 1, requesttable.Table{}))
+	_, err := env.runWrite(Request{IsUnconditional: true})
+	if !errors.Is(err, errCounterExhausted) || !errors.Is(err, register.ErrUnavailable) || len(env.sent) > 0 {
+		t.Errorf("Write returned %v after %d Stores, expected %v and none", err, len(env.sent), errCounterExhausted)
+	}
+}

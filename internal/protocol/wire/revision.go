@@ -5,9 +5,8 @@ import (
 	"slices"
 )
 
-// Revision numbers the versions of the wire format. Each one only adds to its predecessor.
-// An end closes a connection on a frame that it cannot decode, so it must get nothing of a later revision than its own.
-// The cluster map ensures that: it enables the messages of a revision with a field that earlier ones cannot parse.
+// Revision numbers the versions of the wire format. Releases of one revision may add requests and optional
+// request fields, because servers are upgraded first. A reply must stay decodable for every program of the revision.
 type Revision uint8
 
 // This release speaks the revisions from OldestRevision to NewestRevision.
