@@ -96,7 +96,6 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	plan = register.Plan{Order: r.order, AskCount: thresholds.Exclusion, ValueCount: 1, AsksPendingValues: request.load != loadSaturated}
 	switch {
 	case !isNarrow:
-		r.demoteSuspects(suspects, thresholds.WriteQuorum)
 		plan.AskCount = r.countMembersToAsk()
 	case request.load == loadBusy:
 		plan.AskCount += spareCount // most suspects are correct, and nearer than those that replace them
@@ -111,7 +110,7 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	plan.HedgeDelay = p.chooseHedgeDelay(r, reliedCount)
 	lastReplyDelay := plan.HedgeDelay
 	isWideArea := !isNarrow && !r.isLocal()
-	if isWideArea {
+	if !isNarrow {
 		lastReplyDelay = p.chooseHedgeDelay(r, r.countComparableMembers())
 	}
 	if isWideArea && request.needsWriteQuorum {

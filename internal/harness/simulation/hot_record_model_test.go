@@ -242,6 +242,13 @@ var hotWorkloads = []hotWorkload{
 		lie: byzantine.Inflate, hasSlowServer: true, isLocal: true,
 	},
 	{
+		name: "slow-link-and-burst", duration: time.Second, clientCount: 64, readRate: 1000, editorCount: 8, burstWriterCount: 4,
+		lie: byzantine.Inflate, hasSlowServer: true, isLocal: true,
+	},
+	{
+		name: "burst-with-edits", duration: 2 * time.Second, clientCount: 400, readRate: 1800, editRate: 5, burstWriterCount: 200, serverMegabits: 100,
+	},
+	{
 		name: "mixed-faulty", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 10, editRate: 25,
 		lie: byzantine.Forge, hasPausedServer: true,
 	},
