@@ -78,7 +78,7 @@ func TestWindowsFollowTheRouteAndNotAPastCongestion(t *testing.T) {
 
 	f.links[1].roundTrip += 10 * time.Millisecond
 	f.readAtIntervals(600, time.Second)
-	expectBetween(t, "the window on a longer route", window, normalWindow-11*time.Millisecond, normalWindow-9*time.Millisecond)
+	expectBetween(t, "the window on a longer route", window, normalWindow-5500*time.Microsecond, normalWindow-4500*time.Microsecond)
 }
 
 func TestSaturatedClientAddsLittleToTheQueueingDelay(t *testing.T) {

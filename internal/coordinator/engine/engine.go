@@ -66,6 +66,8 @@ type Engine struct {
 	tables    requesttable.Cache
 	// accusationRounds limits the calls of sendAccusations.
 	accusationRounds *rpc.Budget
+	// audits limits the calls of auditClaim, because a large cluster can have dozens of liars.
+	audits *rpc.Budget
 	nextExchangeAt   atomic.Int64 // see exchangeMaps
 
 	mutex        sync.Mutex // guards the fields below
@@ -84,6 +86,7 @@ func New(options Options) *Engine {
 	e := &Engine{options: options, serversByKey: map[cluster.Server]*server{}}
 	e.retries = rpc.NewBudget(retryCapacity, retryRefillInterval)
 	e.accusationRounds = rpc.NewBudget(options.Store.Map().Faults, accusationInterval)
+	e.audits = rpc.NewBudget(options.Store.Map().GroupSize, 2*auditInterval)
 	s := &e.scheduler
 	s.engine, s.limits, s.reads = e, cmp.Or(options.Limits, DefaultLimits), map[wire.RecordID]*job{}
 	s.freeSlotCount, s.boundStartBatch = s.limits.SlotCount, s.startBatch

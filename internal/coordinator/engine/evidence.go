@@ -84,8 +84,9 @@ func (e *Engine) recordObservations(now time.Duration, x *execution) {
 	if observations.IsContended && now-x.startedAt > slowJobTime {
 		return // Correct members commit newer versions meanwhile, and auditing those would double the reads in a congestion.
 	}
-	for member := range observations.Unconfirmed.All {
-		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) {
+	// A member that has just proved its lie needs no audit.
+	for member := range (observations.Unconfirmed &^ observations.Mismatched).All {
+		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) && e.audits.TryWithdraw(now) {
 			epoch, expiresAt := x.view.clusterMap.Epoch, x.startedAt+quorum.EvidenceWindow
 			e.options.Go(func() { e.auditClaim(s, j.record, claim, epoch, expiresAt) })
 		}

@@ -174,14 +174,15 @@ func (r *ranking) isLocal() bool {
 	})
 }
 
-// addWindows asks each member for follow-ups until the last comparable member's reply is due.
-// The read waits for them only a little longer than for the q-th reply, because the writer may have crashed.
+// addWindows ends all windows at the same moment, when the last comparable member's reply is due. A version that the Read
+// has met on any member reaches the others by then, unless its writer is much farther away than this client.
+// The read waits for follow-ups only a little longer than for the q-th reply, because the writer may have crashed.
 func (r *ranking) addWindows(plan *register.Plan) {
 	plan.FollowUpDelay = r.findBaseRoundTrip(r.thresholds.WriteQuorum) + 2*syncMargin
-	windowEnd := r.findBaseRoundTrip(r.countComparableMembers()) + syncMargin
+	windowEnd := max(r.findBaseRoundTrip(r.countComparableMembers()), 2*syncMargin)
 	r.windows = r.windows[:0]
 	for member := range r.estimates {
-		r.windows = append(r.windows, min(max(windowEnd-r.estimates[member].baseRoundTrip, 0), wire.MaxWindow))
+		r.windows = append(r.windows, min(max(windowEnd-r.estimates[member].baseRoundTrip/2, 0), wire.MaxWindow))
 	}
 	plan.Windows = r.windows
 }

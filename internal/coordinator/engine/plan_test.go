@@ -98,7 +98,7 @@ func TestWindowsEndWhenTheLastUsefulReplyIsDue(t *testing.T) {
 	input.load = loadIdle
 	plan := input.choosePlan(new(planner))
 	requireEqual(t, "FollowUpDelay", plan.FollowUpDelay, 16*time.Millisecond+2*syncMargin)
-	requireEqual(t, "window of the nearest member", plan.Windows[8], 8*time.Millisecond+syncMargin)
+	requireEqual(t, "window of the nearest member", plan.Windows[8], 13*time.Millisecond)
 	input.load, input.isProbe = loadSaturated, true
 	requireEqual(t, "number of windows of a saturated client", len(input.choosePlan(new(planner)).Windows), 0)
 }
