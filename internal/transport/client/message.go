@@ -62,26 +62,13 @@ func (r *route) newMessageLocked(now time.Duration) *message {
 		r.lookUpLocked()
 	}
 	m := &message{
-		route: r, id: datagram.NewMessageID(), grant: r.grant, ciphers: r.getCiphersLocked(),
+		route: r, id: datagram.NewMessageID(), grant: r.grant, ciphers: datagram.NewCiphers(r.grant.Keys),
 		sizeLimit:     r.client.getSizeLimit(now),
 		createdUptime: r.client.environment.GetUptime(), reassembler: datagram.Reassembler{GenerationBytes: datagram.MaxMessageBytes},
 	}
 	r.messages, r.client.messages[m.id] = append(r.messages, m), m
 	r.watchLocked()
 	return m
-}
-
-// getCiphersLocked keeps the ciphers until the route is idle, because creating them costs more than sealing a request.
-func (r *route) getCiphersLocked() datagram.Ciphers {
-	if r.ciphers == nil || r.ciphers.keys != r.grant.Keys {
-		r.ciphers = &keyedCiphers{datagram.NewCiphers(r.grant.Keys), r.grant.Keys}
-	}
-	return r.ciphers.Ciphers
-}
-
-type keyedCiphers struct {
-	datagram.Ciphers
-	keys datagram.Keys
 }
 
 // sendMessageLocked transmits request in datagrams.

@@ -53,7 +53,6 @@ type route struct {
 	demand              atomic.Int32 // see isBusyLocked
 
 	grant       *Grant
-	ciphers     *keyedCiphers // nil from the first tick that finds no message
 	clockOffset time.Duration // the server's wall clock minus the client's uptime
 	storeTime   time.Duration // see datagram.Header
 	messages    []*message
@@ -259,8 +258,6 @@ func (r *route) handleTickLocked(now time.Duration) {
 	}
 	if len(r.messages) > 0 || len(r.held) > 0 {
 		r.watchLocked()
-	} else {
-		r.ciphers = nil
 	}
 }
 
