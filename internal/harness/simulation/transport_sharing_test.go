@@ -45,3 +45,18 @@ func TestWriteBehindAnUploadUsesNoDatagram(t *testing.T) {
 		s.expectAtMost("the small write's time in seconds", s.measureSeconds(s.workstation.newWrite(s.records[1], 2000)), 0.5)
 	})
 }
+
+// The queue holds half of a reply, so the replies of b+1 providers must not arrive together.
+func TestReadBehindAnUploadCrossesAShortQueue(t *testing.T) {
+	runScriptsForSeeds(t, 8, groupTopology, func(s *loadScript) {
+		s.measureSeconds(s.addClient().newWrite(s.records[1], 50_000))
+		s.addRule(holdMessage, func(m message) bool { return len(m.request.Value) > wire.MaxSmallValueBytes })
+		s.workstation.newWrite(s.records[0], 1_600_000).start(time.Minute)
+		s.runFor(500 * time.Millisecond)
+		s.workstation.downlink = bottleneck{timePerByte: 400 * time.Nanosecond, queueBytes: 24 << 10}
+		for range 3 {
+			read := s.workstation.newRead(s.records[1], register.ReadOptions{})
+			s.expectAtMost("the read's time in seconds", s.measureSeconds(read), 2)
+		}
+	})
+}

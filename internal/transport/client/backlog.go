@@ -21,6 +21,7 @@ type linkBacklog struct {
 	answeredAt                 time.Duration // when answeredOffset last rose
 	emptyAt                    time.Duration // of the uplink, at the slowest supported speed
 	downloadingAt              time.Duration // when a fragment of a large reply last arrived
+	largeReplyDueAt            time.Duration // of the latest lookup behind an upload that was repeated for its missing fragments
 
 	// deliveredBytes counts the answered messages. Those of one message's round trip show a speed that the uplink has at least.
 	deliveredBytes int

@@ -16,7 +16,7 @@ const (
 	// timePerByte allows for a link of 16 Mbit/s.
 	timePerByte = 500 * time.Nanosecond
 
-	// A burst of fragments that overflows a queue loses the same tail each time. So once messages above
+	// A burst of fragments that overflows a queue loses its tail each time. So once messages above
 	// smallMessageBytes are lost for more than b servers within largeLossInterval, such messages use TLS for limitTime.
 	smallMessageBytes = 5 << 10
 	largeLossInterval = time.Second
@@ -106,11 +106,20 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if dueAt = m.getDepartureTimeLocked() + timeout; !isOvertaken && now < dueAt {
 		return min(nextAt, dueAt)
 	}
+	// A reply behind an upload is exempt from the size limit, so it may overflow the downlink's queue each time.
+	// Such requests are repeated in turn, because the bursts of several servers would share that queue.
+	overflowsQueue := m.attempt.IsBehindUpload && m.replyFragmentBytes > smallMessageBytes
+	if overflowsQueue && now < r.client.backlog.largeReplyDueAt {
+		return r.client.backlog.largeReplyDueAt
+	}
 	mayRepeat := (isOvertaken || r.repeatCount < maxRepeatCount) && now >= r.congestedUntil
 	if mayRepeat && m.transmissionCount < maxTransmissionCount && repetition.Budget.TryWithdraw(now) {
 		r.repeatCount++
 		m.retries = repetition.Budget
 		m.transmitLocked(now)
+		if overflowsQueue {
+			r.client.backlog.largeReplyDueAt = now + min(timeout, rpc.StallTime)
+		}
 	}
 	return nextAt
 }

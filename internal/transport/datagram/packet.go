@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"time"
 )
 
@@ -135,7 +136,10 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 	}
 	associatedData := envelope.appendTo(s.envelope[:0])
 	output := append(s.output[:0], associatedData...)
-	for index := range count {
+	// A queue that a burst overflows drops its tail, so each transmission starts at another fragment: 0, 1/2, 1/4, 3/4 and so on.
+	firstIndex := count * int(bits.Reverse8(header.Transmission)) >> 8
+	for offset := range count {
+		index := (firstIndex + offset) % count
 		prefix[sealedHeaderBytes-2], prefix[sealedHeaderBytes-1] = byte(index), byte(count)
 		data := payload[index*capacity : min((index+1)*capacity, len(payload))]
 		plaintext := s.plaintext[:len(prefix)+copy(s.plaintext[len(prefix):], data)] // It starts with prefix.
