@@ -53,11 +53,9 @@ var (
 type scheduler struct {
 	engine          *Engine
 	limits          Limits
-	boundStartBatch func()        // allocated once
-	queueingDelay   atomic.Int64  // the latest plan's round-trip time above the lowest seen
-	isLocal         atomic.Bool   // see ranking.isLocal
-	leader          atomic.Uint32 // written under mutex
-	continuedCount  atomic.Int32  // of the jobs that replies have given further requests since the last batch
+	boundStartBatch func()       // allocated once
+	queueingDelay   atomic.Int64 // the latest plan's round-trip time above the lowest seen
+	hasLeader       atomic.Bool  // a call of startBatch is due; written under mutex
 
 	mutex          sync.Mutex // also guards the fields of each job that say so
 	operationCount int
