@@ -1,6 +1,6 @@
 # A conditional write replaces an import that release 0.1.0 abandoned, without a conflict
 
-- **ID:** KB16 (first part). **Promises:** C1. **Status:** fixed with ballots; open before their activation.
+- **ID:** KB16 (first part). **Promises:** C1. **Status:** fixed with ballots.
 - **Found by:** an earlier model-run review.
 - **Symptom:** The import becomes readable between the first step of a creation and its end. The creation still succeeds.
 - **Cause:** Absence and all imports of that release share one successor.

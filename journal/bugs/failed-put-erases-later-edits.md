@@ -1,6 +1,6 @@
 # A failed blind write landed late and erased acknowledged edits
 
-- **ID:** KB7. **Promises:** C4, P1. **Status:** fixed with ballots; partly fixed before their activation.
+- **ID:** KB7. **Promises:** C4, P1. **Status:** fixed with ballots.
 - **Found by:** an earlier model-run review; a model-run tester showed it on real processes.
 - **Symptom:** A `put` reached three servers and exited with 5. Three patches succeeded while two of those servers were down. Ten seconds after their return, the record had the failed value.
 - **Cause:** A blind write's counter is above the whole chain of conditional writes on its predecessor. Edits passed it when x members excluded it, and anti-entropy then completed it because b+1 held it.

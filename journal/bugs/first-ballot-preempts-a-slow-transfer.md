@@ -1,6 +1,6 @@
 # Contending conditional writes of large values waste each other's transfers on slow links
 
-- **ID:** KB19. **Promises:** F5. **Status:** open.
+- **ID:** KB19. **Promises:** F5. **Status:** fixed by ballots; the test below passes with its limit of 55 s. The rest of this page describes the old write protocol.
 - **Found by:** the simulator, as seed 71866281 with `--transport production` at 5295b29.
 - **Symptom:** Three conditional writes of 128 KiB at 2 Mbit/s did not finish in 60 s, although their copies need 35 s. Over 24 scripted schedules they took 41 to 63 s at 5295b29, and still take up to about 60 s.
 - **Cause:** A proposal learns that its link is slow only from its own transfer, and each new slot begins without that knowledge. In the seed, all three sent their values for one slot. In the next slot, one preempted another's nearly finished transfer, and had to send that value again. Duration is also a poor sign of a slow link: in the simulator, some losers among six `PutIf` calls of 200 KB at a round trip of 220 ms miss their deadline, as they did at 5295b29.

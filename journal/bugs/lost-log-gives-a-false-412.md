@@ -1,6 +1,6 @@
 # A repeated request gets 412 after a recovery has lost the log of its first copy
 
-- **ID:** recovery-lead-5, tools4-8. **Promises:** H6, T7. **Status:** fixed with ballots; partly fixed before their activation.
+- **ID:** recovery-lead-5, tools4-8. **Promises:** H6, T7. **Status:** fixed with ballots.
 - **Found by:** reading, and a model-run tester of the operator's tools.
 - **Symptom:** A write with a request ID took effect, and `recover` kept the record but lost its log. The repetition got 412.
 - **Cause:** A log without the request's tag counted as proof that the request had no effect.

@@ -94,6 +94,11 @@ var replicaBallotMutations = []Mutation{
 
 var roundMutations = []Mutation{
 	{
+		Name: "full-members-wait-for-the-retry", File: "stabilize.go",
+		Old: "o.backingOff &^= c.requested.mayBeFull", New: "",
+		Test: "TestStoreThatNeedsFullMembersIsRepeatedAtOnceAsAWriteBack", NeedsSchedule: true,
+	},
+	{
 		Name: "one-member-paces-writes", File: "prepare_pacing.go",
 		Old: "selectVouchedNumber(rates, r.thresholds)", New: "max(selectVouchedNumber(rates, r.thresholds), rates[0])",
 		Test: "TestLiarsCauseNoStoreDelay", NeedsSchedule: true,

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 )
 
-// A member whose pending list is full admits a Store only at its retry, by which time the next writer has the turn.
+// A list of one version is full until the previous writer's Commit arrives, so each edit takes a further round trip.
 func TestSteadyEditsFinishDespiteFullPendingLists(t *testing.T) {
 	knownbug.ExpectFailure(t, "simulator-41", "edits succeeded, expected at least", func(t *testing.T) { checkSteadyEdits(t, 1) })
 }

@@ -35,6 +35,22 @@ func TestStoreFailsOnceNoWriteQuorumRemains(t *testing.T) {
 	}
 }
 
+func TestStoreThatNeedsFullMembersIsRepeatedAtOnceAsAWriteBack(t *testing.T) {
+	f, _ := startStore(t, StoreOptions{})
+	overloaded := wire.Reply{Status: wire.StatusOverloaded}
+	f.answer(wire.KindStore, wire.Reply{}, 0, 1, 2, 3, 4, 5)
+	f.answer(wire.KindStore, overloaded, 6, 7)
+	f.checkUnanswered(wire.KindStore, 8) // It can still complete the write quorum.
+
+	f.answer(wire.KindStore, overloaded, 8)
+	f.checkUnanswered(wire.KindStore, 6, 7, 8)
+	if !f.findRequest(wire.KindStore).IsWriteBack {
+		t.Error("the repeated Store is no write-back")
+	}
+	f.answer(wire.KindStore, overloaded, 6, 7, 8)
+	f.checkUnanswered(wire.KindStore)
+}
+
 func TestWaitForSlowMembersGrowsWithEachFailure(t *testing.T) {
 	f, _ := startStore(t, StoreOptions{FailureCount: quickAttemptCount + 8})
 	startedAt := f.now
