@@ -99,7 +99,10 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if err := ValidateKey(key); err != nil {
 		return Record{}, err
 	}
-	record, err := c.records.Read(ctx, key)
+	return convertReadResult(c.records.Read(ctx, key))
+}
+
+func convertReadResult(record records.Record, err error) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}

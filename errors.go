@@ -1,6 +1,7 @@
 package maskstore
 
 import (
+	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -21,7 +22,8 @@ var (
 	// An outage or a wrong secret never causes it.
 	ErrNotFound = records.ErrNotFound
 	// ErrIncomplete means that the record is a list which lacks resources that an import could not store,
-	// or that ListChart could not read some keys. A program may show the result only together with a warning.
+	// that ListChart could not read some keys, or that a History has a gap.
+	// A program may show the result only together with a warning.
 	ErrIncomplete = records.ErrIncomplete
 	// ErrUnavailable means that no decision was reached in time, and that a write had no effect.
 	// The error names the servers that failed, and why.
@@ -34,6 +36,12 @@ var (
 	// ErrVersionLost means that a watched record's version is below one that the watch has seen. Either
 	// that version is of another record or cluster, or a recovery from lost disks has lost it.
 	ErrVersionLost = records.ErrVersionLost
+	// ErrVersionNotKept means that no archive has the value of a version. It may have expired, or been erased.
+	ErrVersionNotKept = records.ErrVersionNotKept
+	// ErrNoArchive means that none of Config.RepairAgents keeps the records' history.
+	ErrNoArchive = history.ErrNoArchive
+	// ErrInvalidActor means that WriteRequest.Actor is too long or not printable.
+	ErrInvalidActor = records.ErrInvalidActor
 	// ErrInvalidVersion means that a text is not the result of Version.String.
 	ErrInvalidVersion = sentinel.New("invalid version")
 	// ErrInvalidPatch means that a patch is not a JSON Patch within the limits, or changes an array element that it has not tested.

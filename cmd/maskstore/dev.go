@@ -18,7 +18,7 @@ import (
 const defaultBasePort = 7480
 
 func newDevCommand() *cobra.Command {
-	options := devcluster.Options{DefaultBasePort: defaultBasePort, UsesPreferredGroupSize: true}
+	options := devcluster.Options{DefaultBasePort: defaultBasePort, UsesPreferredGroupSize: true, ArchiveCount: 1}
 	var faults int
 	command := &cobra.Command{
 		Use:   "dev --dir DIRECTORY",

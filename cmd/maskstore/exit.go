@@ -59,7 +59,7 @@ func markRunErrors(command *cobra.Command) {
 func getExitCode(err error) int {
 	switch {
 	case isUsageError(err), errors.Is(err, maskstore.ErrInvalidKey), errors.Is(err, maskstore.ErrInvalidPatch),
-		errors.Is(err, maskstore.ErrValueTooLarge):
+		errors.Is(err, maskstore.ErrValueTooLarge), errors.Is(err, maskstore.ErrInvalidActor):
 		return exitUsage
 	case errors.Is(err, maskstore.ErrOutcomeUnknown):
 		return exitOutcomeUnknown

@@ -72,6 +72,7 @@ func newRootCommand() *cobra.Command {
 
 		newListCommand(),
 		newWatchCommand(),
+		newHistoryCommand(),
 
 		newInspectCommand(),
 	})

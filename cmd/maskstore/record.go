@@ -41,6 +41,7 @@ func newGetCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	})
 	command.Flags().String("version-file", "", "write the record's version to `FILE`, for --if-version")
+	command.Flags().Var(new(versionFlag), "version", "write the value of `VERSION`, which history has listed, instead of the current one")
 	command.Flags().Bool("allow-incomplete", false, "write a list even if it lacks resources that an import could not store")
 	return command
 }
@@ -55,7 +56,11 @@ func runGet(command *cobra.Command, key string) (err error) {
 	defer func() { err = cmp.Or(versionFile.Close(), err) }()
 	var record maskstore.Record
 	err = runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
-		record, err = client.Get(ctx, key)
+		if version := command.Flag("version").Value.(*versionFlag).version; version != nil {
+			record, err = client.GetVersion(ctx, key, *version)
+		} else {
+			record, err = client.Get(ctx, key)
+		}
 		return err
 	})
 	allowsIncomplete, _ := command.Flags().GetBool("allow-incomplete") // the command has the flag

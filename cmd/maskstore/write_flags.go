@@ -15,12 +15,14 @@ type writeFlags struct {
 	ifVersion        versionFlag
 	isAbsentExpected bool
 	requestID        string
+	actor            string
 }
 
 func (f *writeFlags) addFlags(command *cobra.Command) {
 	command.Flags().Var(&f.ifVersion, "if-version", "write only if the record has `VERSION`, from get --version-file")
 	command.Flags().StringVar(&f.requestID, "request-id", "",
 		"take effect at most once, however often the command is repeated with this `ID`")
+	command.Flags().StringVar(&f.actor, "actor", "", "the `NAME` of the person or program that the history shows for this write")
 }
 
 // addAbsenceFlag must follow addFlags.
@@ -34,7 +36,7 @@ func (f *writeFlags) runWrite(command *cobra.Command, key string, change masksto
 	if command.Flags().Changed("request-id") && f.requestID == "" {
 		return newUsageError("--request-id is empty, expected a text that is unique to this edit, such as a UUID")
 	}
-	request := maskstore.WriteRequest{Key: key, Change: change, IfVersion: f.ifVersion.version, RequestID: f.requestID}
+	request := maskstore.WriteRequest{Key: key, Change: change, IfVersion: f.ifVersion.version, RequestID: f.requestID, Actor: f.actor}
 	if f.isAbsentExpected {
 		request.IfVersion = &maskstore.Version{}
 	}

@@ -55,6 +55,9 @@ type Repair struct {
 	Host
 	Listen        string `toml:"listen"`
 	MonitorListen string `toml:"monitor_listen"`
+	// ArchiveDirectory, unless empty, makes the agent keep the records' history.
+	ArchiveDirectory     string `toml:"archive_directory,omitempty"`
+	ArchiveRetentionDays int    `toml:"archive_retention_days,omitzero"`
 }
 
 // Gateway is gateway.toml.

@@ -37,6 +37,7 @@ func LoadRepair(path string) (Repair, error) {
 	return loadFile(path, []string{"repair.toml"}, func(r *resolver, repair *Repair) {
 		r.resolveHost(&repair.Host)
 		r.checkListeners(repair.Listen, repair.MonitorListen)
+		r.resolveArchive(repair)
 	})
 }
 
@@ -107,6 +108,17 @@ func (r *resolver) resolveClient(client *Client) {
 		r.requirePath("admin.authority_key_file", &client.Admin.AuthorityKeyFile)
 		r.requirePath("admin.issued_directory", &client.Admin.IssuedDirectory)
 		client.authorityKeyFile = client.Admin.AuthorityKeyFile
+	}
+}
+
+func (r *resolver) resolveArchive(repair *Repair) {
+	const defaultRetentionDays, maxRetentionDays = 30, 36_500
+	if days := repair.ArchiveRetentionDays; days < 0 || days > maxRetentionDays {
+		r.err = cmp.Or(r.err, fmt.Errorf("archive_retention_days is %d, expected 1 to %d", days, maxRetentionDays))
+	}
+	if repair.ArchiveDirectory != "" {
+		r.resolvePath(&repair.ArchiveDirectory)
+		repair.ArchiveRetentionDays = cmp.Or(repair.ArchiveRetentionDays, defaultRetentionDays)
 	}
 }
 

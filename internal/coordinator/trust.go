@@ -212,7 +212,13 @@ func (c *Coordinator) ServeConfirmation(writer http.ResponseWriter, request *htt
 func (c *Coordinator) fetchConfirmation(ctx context.Context, agent cluster.Server) (time.Duration, error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	client := distribution.AgentClient{Credentials: c.options.Credentials, Store: c.options.Store, Dialer: c.options.Dialer}
+	client, _ := c.GetAgentClient()
 	validity, err := client.FetchConfirmation(ctx, agent)
 	return min(validity, confirmationLifetime), err
+}
+
+// GetAgentClient returns a client of repair agents, and the agents that the host's configuration lists.
+func (c *Coordinator) GetAgentClient() (distribution.AgentClient, []cluster.Server) {
+	client := distribution.AgentClient{Credentials: c.options.Credentials, Store: c.options.Store, Dialer: c.options.Dialer}
+	return client, c.options.RepairAgents
 }

@@ -42,6 +42,7 @@ type Options struct {
 	GroupSize        int  // default provision.GetMinGroupSize
 	PartitionCount   int  // default cluster.DefaultPartitionCount
 	RepairAgentCount int  // default 1
+	ArchiveCount     int  // the repair agents of a new cluster that keep an archive
 	// UsesPreferredGroupSize makes GroupSize default to that of "maskstore init". Tests leave it
 	// unset, because the smallest groups have the least slack.
 	UsesPreferredGroupSize bool

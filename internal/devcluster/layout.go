@@ -164,6 +164,7 @@ func create(options Options) (ports *PortRange, err error) {
 		return nil, fmt.Errorf("the cluster needs ports %d to %d; choose another base-port: %w", l.BasePort, l.BasePort+l.countPorts()-1, err)
 	}
 	spec := l.newSpec()
+	spec.ArchiveCount = options.ArchiveCount
 	if options.RegionCount > 0 {
 		for index := range spec.Servers {
 			spec.Servers[index].Region = formatName("region-", index%l.SiteCount%options.RegionCount, options.RegionCount)

@@ -34,10 +34,10 @@ func encodeFrame(t *testing.T, value []byte) []byte {
 	return encoder.EncodeAll(value, nil)
 }
 
-func TestOpenDecompressesAndSkipsTheExtension(t *testing.T) {
+func TestOpenDecompressesBesideAnExtension(t *testing.T) {
 	keyring := newFixedKeyring(t)
 	for _, valueBytes := range []int{1, 300, 70_000, wire.MaxValueBytes} {
-		expected := Plaintext{Key: "k", Writer: "w", Provenance: []byte("p"), Value: bytes.Repeat([]byte("a"), valueBytes)}
+		expected := Plaintext{Key: "k", Writer: "w", Provenance: []byte("p"), Extension: []byte("extra"), Value: bytes.Repeat([]byte("a"), valueBytes)}
 		actual, err := keyring.Open(wire.RecordID{}, compressedVersion, sealFrame(keyring, encodeFrame(t, expected.Value)))
 		if err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("Open returned %d bytes and %v, expected %d bytes", len(actual.Value), err, valueBytes)

@@ -71,11 +71,17 @@ type Plaintext struct {
 	Value   []byte
 	// Provenance says where imports and restores got the value. This package does not interpret it.
 	Provenance []byte
+	// Extension describes this one write, in at most 65,535 bytes. This package does not interpret it either.
+	Extension []byte
 }
 
 // GetSealedBytes returns the size of p's envelope without compression, which is its maximum.
 func (p Plaintext) GetSealedBytes() int {
-	return minStoredBytes + plaintextHeaderBytes + len(p.Key) + len(p.Writer) + len(p.Provenance) + len(p.Value)
+	sealedBytes := minStoredBytes + plaintextHeaderBytes + len(p.Key) + len(p.Writer) + len(p.Provenance) + len(p.Value)
+	if len(p.Extension) > 0 {
+		sealedBytes += extensionLengthBytes + len(p.Extension)
+	}
+	return sealedBytes
 }
 
 // Seal encrypts p for a blind write, under the secrets file's active value key, and returns the version and the stored bytes.
@@ -120,6 +126,9 @@ func (k *Keyring) sealPlaintext(id KeyID, aead cipher.AEAD, record wire.RecordID
 		flags = flagDeleted
 	}
 	format := byte(plainFormat)
+	if len(p.Extension) > 0 {
+		format = extendedFormat
+	}
 	if frame := compressValue(p.Value); frame != nil {
 		format = extendedFormat
 		flags |= flagCompressed
@@ -130,9 +139,10 @@ func (k *Keyring) sealPlaintext(id KeyID, aead cipher.AEAD, record wire.RecordID
 	stored = append(binary.BigEndian.AppendUint16(append(stored, flags), uint16(len(p.Key))), byte(len(p.Writer)))
 	stored = binary.BigEndian.AppendUint16(stored, uint16(len(p.Provenance)))
 	if format == extendedFormat {
-		stored = binary.BigEndian.AppendUint16(stored, 0)
+		stored = binary.BigEndian.AppendUint16(stored, uint16(len(p.Extension)))
 	}
-	stored = append(append(append(append(stored, p.Key...), p.Writer...), p.Provenance...), p.Value...)
+	stored = append(append(append(stored, p.Key...), p.Writer...), p.Provenance...)
+	stored = append(append(stored, p.Extension...), p.Value...)
 
 	scratch := k.getScratch()
 	associatedData := appendAssociatedData(scratch.buffer[:0], stored, record, version)
@@ -206,10 +216,10 @@ func decodePlaintext(plaintext []byte, format byte) (p Plaintext, isCompressed b
 		isValid = isValid && input.ReadUint16(&extensionBytes)
 		allowedFlags |= flagCompressed
 	}
-	var names, provenance []byte
+	var names, provenance, extension []byte
 	isWithinLimits := flags&^allowedFlags == 0 && keyBytes <= wire.MaxKeyBytes && provenanceBytes <= MaxProvenanceBytes
 	isValid = isValid && isWithinLimits && input.ReadBytes(&names, int(keyBytes)+int(writerBytes))
-	isValid = isValid && input.ReadBytes(&provenance, int(provenanceBytes)) && input.Skip(int(extensionBytes))
+	isValid = isValid && input.ReadBytes(&provenance, int(provenanceBytes)) && input.ReadBytes(&extension, int(extensionBytes))
 	if !isValid {
 		return Plaintext{}, false, fmt.Errorf(
 			"%w: plaintext of %d bytes has flags %#x, and key, writer, provenance and extension lengths %d, %d, %d and %d",
@@ -219,6 +229,9 @@ func decodePlaintext(plaintext []byte, format byte) (p Plaintext, isCompressed b
 	p = Plaintext{Key: nameText[:keyBytes], Writer: nameText[keyBytes:], Deleted: flags&flagDeleted != 0, Value: input}
 	if provenanceBytes > 0 {
 		p.Provenance = slices.Clip(provenance)
+	}
+	if extensionBytes > 0 {
+		p.Extension = slices.Clip(extension)
 	}
 	return p, flags&flagCompressed != 0, nil
 }

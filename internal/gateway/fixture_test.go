@@ -105,6 +105,20 @@ func (s *memoryStore) ReadVersion(ctx context.Context, key string, _ *records.Me
 	return metadata.Version, err
 }
 
+// ReadHistory lists only the current version.
+func (s *memoryStore) ReadHistory(ctx context.Context, request records.HistoryRequest, limit *records.MemoryLimit) (records.History, error) {
+	record, err := s.Get(ctx, request.Key, limit)
+	return records.History{Entries: []records.HistoryEntry{{Version: record.Version, Writer: record.Writer}}}, err
+}
+
+// ReadArchivedVersion returns the current version.
+func (s *memoryStore) ReadArchivedVersion(
+	ctx context.Context, key string, _ maskstore.Version, limit *records.MemoryLimit,
+) (records.Record, error) {
+	record, err := s.Get(ctx, key, limit)
+	return records.Record{Version: record.Version, Plaintext: envelope.Plaintext{Value: record.Value}}, err
+}
+
 // Write stores a patch itself as the value, and refuses every patch with a test. It ignores the request ID.
 func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
 	if update, isUpdate := request.Change.(records.Update); isUpdate {

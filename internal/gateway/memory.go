@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/jsonpatch"
@@ -48,6 +49,11 @@ func estimateWatch(currentBytes int) limits.Amount {
 		amount.Class = limits.Watch
 	}
 	return amount
+}
+
+// estimateHistory covers the encoded and the decoded page of two archives, each with a value of the maximum size.
+func estimateHistory(int) limits.Amount {
+	return limits.Amount{Class: limits.LargeRead, Bytes: 5 * maskstore.MaxValueBytes}
 }
 
 // estimateReplacement is for a PUT or a DELETE.

@@ -75,6 +75,7 @@ paths:
       summary: Write a record
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Actor"
         - name: Maskstore-Allow-Empty
           in: header
           description: Must be true if the body is empty.
@@ -100,6 +101,7 @@ paths:
         anything at or below an array element must follow a test of that element. The ETag is the first version that includes the patch.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Actor"
       requestBody:
         required: true
         description: An RFC 6902 JSON Patch of up to 4 MiB.
@@ -131,6 +133,7 @@ paths:
       summary: Delete a record, whether or not it exists
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Actor"
       responses:
         "204": {$ref: "#/components/responses/Written"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -330,6 +333,39 @@ paths:
         "409": {$ref: "#/components/responses/WatchConflict"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/history/{key}:
+    get:
+      operationId: getHistory
+      summary: List a record's versions, or return the value of one
+      parameters:
+        - name: key
+          in: path
+          required: true
+          description: 1 to 512 bytes of UTF-8, percent-encoded.
+          schema: {type: string, minLength: 1, maxLength: 512}
+        - name: before
+          in: query
+          description: Lists only the versions below this one. Pass the next of a response to continue it.
+          schema: {type: string}
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        - name: version
+          in: query
+          description: Responds like a read of this version. It excludes the other parameters.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The versions, the newest first; or the value of the requested one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/History"}
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPIDocument
@@ -372,6 +408,11 @@ components:
       in: header
       description: If true, an incomplete list is served. A search result then has no total, and ends with an OperationOutcome.
       schema: {type: boolean, default: false}
+    Actor:
+      name: Maskstore-Actor
+      in: header
+      description: The person for whom the program writes. The history shows it after the token's name.
+      schema: {type: string, maxLength: 120}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -491,6 +532,8 @@ components:
         - incomplete_list
         - patch_conflict
         - version_lost
+        - version_not_kept
+        - no_archive
         - precondition_failed
         - value_too_large
         - unsupported_encoding
@@ -537,6 +580,45 @@ components:
         gaps:
           type: array
           items: {$ref: "#/components/schemas/BatchResult"}
+    History:
+      type: object
+      required: [complete, versions]
+      properties:
+        complete: {type: boolean, description: "False if there is a gap, or a version is missing between two others."}
+        since: {type: string, format: date-time, description: When the archives' knowledge begins.}
+        next: {type: string, description: The before of the request for the older versions.}
+        gaps:
+          type: array
+          description: The periods in which writes may be missing.
+          items:
+            type: object
+            required: [from, to]
+            properties:
+              from: {type: string, format: date-time}
+              to: {type: string, format: date-time}
+        versions:
+          type: array
+          items:
+            type: object
+            required: [version, effect, writer_verified, content, size]
+            properties:
+              version: {type: string}
+              time: {type: string, format: date-time}
+              effect: {type: string, enum: [applied, replaced, uncertain]}
+              writer: {type: string, description: The ID of the certificate that sent the version.}
+              writer_verified: {type: boolean}
+              authors:
+                type: array
+                items:
+                  type: object
+                  required: [client]
+                  properties:
+                    client: {type: string}
+                    actor: {type: string}
+              authors_omitted: {type: boolean}
+              content: {type: string, enum: [value, deletion, missing, erased]}
+              size: {type: integer}
+              base_missing: {type: boolean, description: True if the archives lack the version that this one replaced.}
     BatchResult:
       type: object
       required: [key, status]

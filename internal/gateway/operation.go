@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore"
@@ -15,19 +16,20 @@ import (
 
 // The operations of the audit log and the metrics.
 const (
-	operationGet    = "get"
-	operationExists = "exists" // discloses only whether the record exists
-	operationList   = "list"
-	operationWatch  = "watch"
-	operationPut    = "put"
-	operationPatch  = "patch"
-	operationDelete = "delete"
+	operationGet     = "get"
+	operationExists  = "exists" // discloses only whether the record exists
+	operationList    = "list"
+	operationWatch   = "watch"
+	operationHistory = "history"
+	operationPut     = "put"
+	operationPatch   = "patch"
+	operationDelete  = "delete"
 	// conditionalSuffix separates conditional writes in the metrics, because they take several times as long.
 	conditionalSuffix = "_if"
 )
 
 func isRead(operation string) bool {
-	return operation == operationGet || operation == operationExists || operation == operationList || operation == operationWatch
+	return slices.Contains([]string{operationGet, operationExists, operationList, operationWatch, operationHistory}, operation)
 }
 
 // operationMemory obtains the memory of one operation on the cluster, for a record whose value has currentBytes.

@@ -35,6 +35,7 @@ var (
 	problemIncompleteList       = newProblem(http.StatusConflict, "incomplete_list")
 	problemPatchConflict        = newProblem(http.StatusConflict, "patch_conflict")
 	problemVersionLost          = newProblem(http.StatusConflict, "version_lost")
+	problemVersionNotKept       = newProblem(http.StatusGone, "version_not_kept")
 	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
 	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
@@ -42,6 +43,7 @@ var (
 	problemRequestIDRequired    = newProblem(http.StatusPreconditionRequired, "request_id_required")
 	problemInternal             = newProblem(http.StatusInternalServerError, "internal_error")
 	problemUnsupportedCondition = newProblem(http.StatusNotImplemented, "conditional_write_unsupported")
+	problemNoArchive            = newProblem(http.StatusNotImplemented, "no_archive")
 	problemUnavailable          = newProblem(http.StatusServiceUnavailable, "unavailable")
 	problemOverloaded           = newProblem(http.StatusServiceUnavailable, "overloaded")
 	problemAuditUnavailable     = newProblem(http.StatusServiceUnavailable, audit.OutcomeUnavailable)
@@ -78,6 +80,10 @@ func convertError(err error) *problem {
 		kind = problemIncompleteList
 	case errors.Is(err, maskstore.ErrVersionLost):
 		kind = problemVersionLost
+	case errors.Is(err, maskstore.ErrVersionNotKept):
+		kind = problemVersionNotKept
+	case errors.Is(err, maskstore.ErrNoArchive):
+		kind = problemNoArchive
 	case errors.Is(err, records.ErrConditionFalse):
 		kind = problemPreconditionFailed
 	case errors.Is(err, maskstore.ErrConflict):

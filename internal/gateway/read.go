@@ -14,6 +14,7 @@ import (
 type read struct {
 	operation, key string
 	omitsValue     bool
+	version        maskstore.Version // unless zero, an earlier version to read
 }
 
 // readResult is a record as the gateway may disclose it.
@@ -38,7 +39,7 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 	}
 	needsValue := func(metadata records.Metadata) bool { return !r.omitsValue && c.checkReadResult(r, metadata) == nil }
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
-		metadata, value, err := h.store.ReadIfNeeded(ctx, r.key, limit, needsValue)
+		metadata, value, err := h.readFromStore(ctx, r, limit, needsValue)
 		if err != nil {
 			return err
 		}
@@ -66,6 +67,16 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 		reservation.Release()
 	}
 	return record, failure
+}
+
+func (h *handler) readFromStore(
+	ctx context.Context, r read, limit *records.MemoryLimit, needsValue func(records.Metadata) bool,
+) (records.Metadata, []byte, error) {
+	if r.version.IsZero() {
+		return h.store.ReadIfNeeded(ctx, r.key, limit, needsValue)
+	}
+	record, err := h.store.ReadArchivedVersion(ctx, r.key, r.version, limit)
+	return record.GetMetadata(), record.Value, err
 }
 
 // checkReadResult returns the response for a version that r cannot return. A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.

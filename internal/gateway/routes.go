@@ -13,6 +13,7 @@ const (
 	recordsPrefix = "/v1/records/"
 	chartsPrefix  = "/v1/charts/"
 	watchPrefix   = "/v1/watch/"
+	historyPrefix = "/v1/history/"
 	batchReadPath = "/v1/batch-read"
 	fhirPrefix    = "/fhir/"
 	openAPIPath   = "/v1/openapi.yaml"
@@ -41,6 +42,7 @@ var routes = []route{
 	{fhirPrefix + "{path}", []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut}, (*handler).serveFHIR},
 	{chartsPrefix + "{id}", []string{http.MethodGet}, (*handler).serveChart},
 	{watchPrefix + "{key}", []string{http.MethodGet}, (*handler).serveWatch},
+	{historyPrefix + "{key}", []string{http.MethodGet}, (*handler).serveHistory},
 	{openAPIPath, []string{http.MethodGet, http.MethodHead}, (*handler).serveOpenAPIDocument},
 }
 
@@ -54,7 +56,7 @@ func (r route) matchPath(path string) (parameter string, matches bool) {
 // routeCall does not use http.ServeMux, which redirects paths that contain "//", "/./" or "/../". All of these are valid in a key.
 func (h *handler) routeCall(c *call) *problem {
 	hasQuery := c.request.URL.RawQuery != "" || c.request.URL.ForceQuery
-	if hasQuery && !isFHIRPath(c.request.URL.Path) {
+	if hasQuery && !isFHIRPath(c.request.URL.Path) && !strings.HasPrefix(c.request.URL.Path, historyPrefix) {
 		return problemInvalidRequest.withDetail("the URL has a query string; write a question mark in a key as %%3F")
 	}
 	for _, r := range routes {

@@ -81,7 +81,16 @@ func listEncodings(pattern, key string) (paths []string) {
 	return paths
 }
 
+// listHistoryTargets returns the paths of the list of versions, and of one version.
+func listHistoryTargets(pattern, key string) (targets []string) {
+	for _, path := range listEncodings(pattern, key) {
+		targets = append(targets, path, path+"?version=1-1-0000000000000001")
+	}
+	return targets
+}
+
 var routeCases = []routeCase{
+	{pattern: historyPrefix + "{key}", method: http.MethodGet, listTargets: listHistoryTargets},
 	{pattern: recordsPrefix + "{key}", method: http.MethodGet, listTargets: listEncodings},
 	{pattern: recordsPrefix + "{key}", method: http.MethodHead, listTargets: listEncodings},
 	{pattern: watchPrefix + "{key}", method: http.MethodGet, listTargets: listEncodings},

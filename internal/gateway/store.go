@@ -13,5 +13,7 @@ type recordStore interface {
 		ctx context.Context, key string, limit *records.MemoryLimit, needsValue func(records.Metadata) bool,
 	) (records.Metadata, []byte, error)
 	ReadVersion(ctx context.Context, key string, limit *records.MemoryLimit) (maskstore.Version, error)
+	ReadHistory(ctx context.Context, request records.HistoryRequest, limit *records.MemoryLimit) (records.History, error)
+	ReadArchivedVersion(ctx context.Context, key string, version maskstore.Version, limit *records.MemoryLimit) (records.Record, error)
 	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
 }

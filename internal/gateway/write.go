@@ -62,7 +62,11 @@ func (w write) newUpdate(limit *records.MemoryLimit) records.Update {
 
 // runWrite passes w to the store.
 func (h *handler) runWrite(c *call, w write, estimate memoryEstimate) (maskstore.Version, *problem) {
-	request := records.WriteRequest{Key: w.key, Condition: c.conditions.convertForWrite(), RequestID: c.requestID}
+	actor, refusal := c.parseActor()
+	if refusal != nil {
+		return maskstore.Version{}, refusal
+	}
+	request := records.WriteRequest{Key: w.key, Condition: c.conditions.convertForWrite(), RequestID: c.requestID, Actor: actor}
 	expectedBytes := 0
 	switch w.operation {
 	case operationPut:

@@ -57,7 +57,7 @@ func (w *write) newProposerRequest() proposer.Request {
 	case Update:
 		request.NeedsStableBase = true
 	case Patch:
-		request.Patch = encodePatch(w.writer, change.Text)
+		request.Patch = encodePatch(formatAuthor(Author{w.writer, w.Actor}), change.Text)
 		request.Batcher = w
 	default:
 		replacement := w.getReplacement()
@@ -67,7 +67,7 @@ func (w *write) newProposerRequest() proposer.Request {
 		request.ReadsBase = mayBeList(w.Key)
 		request.Change = func(base register.ReadResult, slot wire.Version) (effect proposer.Effect, err error) {
 			if replacement.Provenance, err = w.readIncompleteMarks(base); err == nil {
-				effect.Stored, err = w.sealValue(slot, replacement)
+				effect.Stored, err = w.sealValue(slot, base.Version, replacement)
 			}
 			return effect, err
 		}
@@ -98,7 +98,7 @@ func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (pr
 	if err != nil || refusal != 0 {
 		return proposer.Effect{Outcome: convertToOutcome(refusal)}, err
 	}
-	stored, err := w.sealValue(slot, next)
+	stored, err := w.sealValue(slot, base.Version, next)
 	return proposer.Effect{Stored: stored}, err
 }
 
@@ -156,6 +156,6 @@ func (w *write) ApplyPatches(
 	if err != nil {
 		return nil, nil, err
 	}
-	stored, err = w.sealValue(slot, next)
+	stored, err = w.sealValue(slot, base.Version, next, document.authors...)
 	return stored, outcomes, err
 }

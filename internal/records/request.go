@@ -23,6 +23,8 @@ type WriteRequest struct {
 	// RequestID, unless empty, is shared by all copies of a request that its caller or a proxy may repeat.
 	// Of the requests with the same RequestID, Key, Change and Condition, at most one takes effect.
 	RequestID string
+	// Actor names the person or program for whom the caller writes. The history shows it.
+	Actor string
 	// Guard, unless nil, is called after the write has selected its version and before it sends its
 	// value. An error ends the write. So a write that begins after that error never precedes this one.
 	Guard func() error

@@ -47,6 +47,9 @@ func newWrite(env *environment, request WriteRequest) (w *write, err error) {
 	if err := validateKey(request.Key); err != nil {
 		return nil, err
 	}
+	if err := ValidateActor(request.Actor); err != nil {
+		return nil, err
+	}
 	env.memoryLimit = request.MemoryLimit
 	w = &write{WriteRequest: request, env: env, id: env.store.keyring.GetRecordID(request.Key)}
 	w.writer = env.store.coordinator.Identity().ID
@@ -120,12 +123,19 @@ func (w *write) checkGuard() error {
 	return w.Guard()
 }
 
-// sealValue encrypts next for version, which has no digest yet.
-func (w *write) sealValue(version wire.Version, next envelope.Plaintext) (stored []byte, err error) {
+// sealValue encrypts next for version, which has no digest yet, and replaces base. Without authors, the caller is the author.
+func (w *write) sealValue(version, base wire.Version, next envelope.Plaintext, authors ...Author) (stored []byte, err error) {
 	if err := w.env.store.checkSuspension(w.env.ctx, w.id); err != nil {
 		return nil, err
 	}
 	next.Key = w.Key
+	if len(authors) == 0 {
+		authors = []Author{{next.Writer, w.Actor}}
+	}
+	if !base.ETag().Less(version) { // The write has been replaced by base.
+		base = wire.Version{}
+	}
+	next.Extension = encodeAttribution(next, getDigestPrefix(base), authors)
 	stored, err = w.env.store.sealValue(w.env.ctx, w.id, version, next)
 	return stored, err
 }

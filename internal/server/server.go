@@ -20,6 +20,7 @@ import (
 	"pickett.example/maskstore/internal/buildinfo"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/history/journal"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/access"
@@ -56,6 +57,7 @@ type server struct {
 	listener       *transportserver.Listener
 	metrics        *metrics
 	gate           accessGate
+	journal        journal.Journal
 	replicaOptions replica.Options
 	// replica is never nil. Between a storage error and the next successful Open it is a closed replica, which refuses requests.
 	replica      atomic.Pointer[replica.Replica]
@@ -183,8 +185,10 @@ func (s *server) handleRequest(client transportserver.Responder, request *wire.R
 		if current.Revocations() != revocations {
 			s.checkConnections()
 		}
+	case request.Kind == wire.KindReadJournal && access.IsAuthorized(principal, request):
+		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Journal: s.journal.ReadPage(*request.Journal)})
 	default:
-		current.Handle(clock.Now(), principal, request, client)
+		current.Handle(clock.Now(), principal, request, s.journal.RecordRequest(peer.ID, request, client))
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 	GatewayTokenFileName = "gateway.token"
 	DataDirectoryName    = "data"
 	stateDirectoryName   = "state"
+	archiveDirectoryName = "archive"
 	auditDirectoryName   = "audit"
 )
 
@@ -78,6 +79,7 @@ func isLoopbackAddress(address string) bool {
 // Bundle describes a directory with everything that one host needs. It can be moved anywhere.
 // Only a client's or a gateway's bundle contains the cluster's secrets.
 type Bundle struct {
+	HasArchive bool // of a repair agent
 	Daemon
 	Kind Kind
 	// RequestPEM is the host's signing request. With it, the bundle has no private key.
@@ -172,7 +174,11 @@ func (i *Issuer) buildConfig(bundle Bundle, host config.Host, subdirectory strin
 	case KindServer:
 		return config.Server{Host: host, Listen: bundle.getListen(), MonitorListen: bundle.MonitorListen, DataDirectory: DataDirectoryName}
 	case KindRepair:
-		return config.Repair{Host: host, Listen: bundle.getListen(), MonitorListen: bundle.MonitorListen}
+		repair := config.Repair{Host: host, Listen: bundle.getListen(), MonitorListen: bundle.MonitorListen}
+		if bundle.HasArchive {
+			repair.ArchiveDirectory = archiveDirectoryName
+		}
+		return repair
 	case KindGateway:
 		return config.Gateway{
 			Client: client, Listen: bundle.getListen(), MonitorListen: bundle.MonitorListen,

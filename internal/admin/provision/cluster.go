@@ -46,6 +46,8 @@ const bundleConcurrency = 64
 type Spec struct {
 	Servers      []Daemon
 	RepairAgents []Daemon
+	// ArchiveCount is the number of the first repair agents that keep an archive.
+	ArchiveCount int
 
 	Faults         int
 	GroupSize      int // zero means the result of SelectGroupSize
@@ -165,8 +167,8 @@ func (s Spec) getRemoteBundles() []Bundle {
 	for _, server := range s.Servers {
 		bundles = append(bundles, Bundle{Kind: KindServer, Daemon: server})
 	}
-	for _, agent := range s.RepairAgents {
-		bundles = append(bundles, Bundle{Kind: KindRepair, Daemon: agent})
+	for index, agent := range s.RepairAgents {
+		bundles = append(bundles, Bundle{Kind: KindRepair, Daemon: agent, HasArchive: index < s.ArchiveCount})
 	}
 	return bundles
 }

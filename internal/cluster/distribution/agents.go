@@ -108,7 +108,7 @@ func (c AgentClient) SendRequest(ctx context.Context, agent cluster.Server, meth
 	}
 	defer response.Body.Close()
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxAgentResponseBytes))
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNoContent {
 		return nil, fmt.Errorf("%s has HTTP status %d, expected %d: %.200s", path, response.StatusCode, http.StatusOK, bytes.TrimSpace(body))
 	}
 	return body, err

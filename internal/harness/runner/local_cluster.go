@@ -104,7 +104,7 @@ func createLocalCluster(spec scenario.Cluster, options Options) (_ *localCluster
 	}
 	c.Cluster, err = devcluster.Open(devcluster.Options{
 		Directory: directory, BinaryPath: options.BinaryPath, ServerCount: spec.ServerCount, SiteCount: spec.SiteCount,
-		RepairAgentCount: spec.AgentCount, RegionCount: spec.RegionCount,
+		RepairAgentCount: spec.AgentCount, ArchiveCount: spec.ArchiveCount, RegionCount: spec.RegionCount,
 		Faults: spec.Faults, GroupSize: spec.GroupSize, PartitionCount: spec.PartitionCount,
 	})
 	if err != nil {

@@ -38,6 +38,7 @@ type Cluster struct {
 	SiteCount      int  `toml:"sites"`
 	RegionCount    int  `toml:"regions"`
 	AgentCount     int  `toml:"agents"`
+	ArchiveCount   int  `toml:"archives"`
 	Faults         *int `toml:"faults"`
 	GroupSize      int  `toml:"group_size"`
 	PartitionCount int  `toml:"partitions"`

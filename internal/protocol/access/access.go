@@ -72,6 +72,8 @@ var permittedSenders = [256]senders{
 
 	wire.KindEndorse: repairAgent,
 	wire.KindAdmit:   repairAgent,
+
+	wire.KindReadJournal: repairAgent,
 }
 
 // IsAuthorized reports whether principal may send request.

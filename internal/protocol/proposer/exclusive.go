@@ -86,7 +86,7 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 		return nil, err
 	}
 	c.addEntries(table, p)
-	options := register.StoreOptions{Version: p.etag, Value: p.effect.Stored, Table: table.Encode()}
+	options := register.StoreOptions{Version: p.etag, Value: p.effect.Stored, Table: table.Encode(), IsOriginal: p.effect.Stored != nil}
 	if p.effect.Stored == nil {
 		options.Value = prepared.Base.Value
 	}

@@ -73,6 +73,8 @@ type StoreOptions struct {
 	IsNew bool
 	// IsReplaced only shows Value to a write quorum, which keeps nothing. Another write has replaced it already.
 	IsReplaced bool
+	// IsOriginal says that the caller has encrypted Value. The servers' journals then name it as the writer.
+	IsOriginal bool
 	// Epoch, unless 0, is that of the reply from which Version derives. The driver fails the Store in a later generation.
 	Epoch uint64
 	// FailureCount is the field of the same name in PrepareOptions.

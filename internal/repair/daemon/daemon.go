@@ -6,11 +6,13 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/history/archive"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/repair/agent"
 )
@@ -20,6 +22,9 @@ type daemon struct {
 	*Connection
 	agent     *agent.Agent
 	positions *positionFile
+	archive   *archive.Archive // may be nil
+	// archiveUsers is shared by the requests that use archive, and held exclusively once that closes.
+	archiveUsers sync.RWMutex
 }
 
 // Run runs a repair agent until ctx ends or one of its listeners fails.
@@ -36,6 +41,13 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	positions := openPositionFile(configuration.StateDirectory, logger)
 	agent := agent.New(connection, agent.Options{Logger: logger, Positions: positions})
 	d := &daemon{Connection: connection, agent: agent, positions: positions}
+	if configuration.ArchiveDirectory != "" {
+		retention := time.Duration(configuration.ArchiveRetentionDays) * 24 * time.Hour
+		options := archive.Options{Directory: configuration.ArchiveDirectory, Retention: retention, Logger: logger}
+		if d.archive, err = archive.Open(d.coordinator, options); err != nil {
+			return errors.Join(err, listener.Close())
+		}
+	}
 	d.Go(d.agent.Run)
 	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
 	logger.Info("repair agent started", "id", d.Credentials.Identity().ID, "listen", listener.Addr().String(), "epoch", d.Store().Map().Epoch)
@@ -45,6 +57,9 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, d.checkReady) })
 	group.Go(func() error { return d.serveReport(ctx, listener, logger) })
+	if d.archive != nil {
+		group.Go(func() error { return d.runArchive(ctx) })
+	}
 	positions.saveUntilDone(ctx)
 	return group.Wait()
 }

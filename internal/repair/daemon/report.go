@@ -41,6 +41,7 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 	mux.HandleFunc("POST "+copyJobPath, d.serveCopyJob)
 	mux.Handle("POST "+distribution.MapPath, distribution.NewMapHandler(store))
 	mux.HandleFunc("GET "+distribution.ConfirmationPath, d.coordinator.ServeConfirmation)
+	d.addArchiveRoutes(mux)
 	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 	maxCount := min(max(transportserver.GetDescriptorLimit()/4, connectionlimit.MaxAuxiliaryCount), maxConnectionCount)
 	server.ConnState = (&connectionlimit.Limit{MaxCount: maxCount}).RecordState

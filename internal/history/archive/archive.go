@@ -1,0 +1,208 @@
+// Package archive votes on the servers' journals, and keeps the encrypted values of earlier versions.
+// It runs in a repair agent. No read or write waits for it. docs/history.md describes the design.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// minPollInterval bounds the work that a liar causes with full pages.
+	minPollInterval = 10 * time.Millisecond
+	flushInterval   = 5 * time.Second
+	expiryInterval  = time.Minute
+
+	// The archive stops storing values below the first limit, and reading journals below the second.
+	minFreeBytesForValues = 1 << 30
+	minFreeBytesForFacts  = 256 << 20
+)
+
+// Network is the part of a repair agent's coordinator that an archive uses.
+type Network interface {
+	Map() *cluster.Map
+	Call(ctx context.Context, server cluster.Server, request *wire.Request) (*wire.Reply, error)
+}
+
+// Options configure an Archive.
+type Options struct {
+	Directory string
+	// Retention is how long a version is kept after its replacement.
+	Retention time.Duration
+	Logger    *slog.Logger
+}
+
+// Archive is safe for concurrent use.
+type Archive struct {
+	options  Options
+	network  Network
+	database database
+	fetches  chan confirmation
+	// erasureMutex is held exclusively by an erasure, and shared by the additions of values.
+	erasureMutex sync.RWMutex
+
+	mutex      sync.Mutex
+	tally      *tally
+	coverage   *coverage
+	freeBytes  uint64
+	fetchCount map[wire.RecordID]int // queued or running
+}
+
+// Open creates the directory if it does not exist.
+func Open(network Network, options Options) (*Archive, error) {
+	clusterMap := network.Map()
+	db, stored, err := openDatabase(options.Directory, clusterMap.ClusterID, options.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("open the archive %s: %w", options.Directory, err)
+	}
+	a := &Archive{
+		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
+		tally: newTally(), coverage: newCoverage(stored, clusterMap, getWallTime()), fetchCount: map[wire.RecordID]int{},
+	}
+	if err := a.saveProgress(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return a, nil
+}
+
+// getWallTime has no monotonic reading, so that it compares with stored times as with others, and includes a suspend.
+func getWallTime() time.Time { return time.Now().UTC().Round(0) }
+
+// Close must follow the return of Run and of every request.
+func (a *Archive) Close() error { return errors.Join(a.saveProgress(), a.database.Close()) }
+
+// Run reads the journals until ctx ends.
+func (a *Archive) Run(ctx context.Context) {
+	var tasks errgroup.Group
+	repeatTask := func(interval time.Duration, task func() error) {
+		tasks.Go(func() error {
+			for clock.Sleep(ctx, interval) {
+				if err := task(); err != nil && ctx.Err() == nil {
+					a.options.Logger.Error("the archive cannot use its directory", "directory", a.options.Directory, "error", err)
+				}
+			}
+			return nil
+		})
+	}
+	repeatTask(flushInterval, a.saveProgress)
+	repeatTask(expiryInterval, func() error { return a.expireVersions(ctx, getWallTime().Add(-a.options.Retention)) })
+	repeatTask(resolutionTime, func() error {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.tally.expireVotes()
+		return nil
+	})
+	for range fetchConcurrency {
+		tasks.Go(func() error { a.runFetches(ctx); return nil })
+	}
+	readers := map[string]bool{}
+	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, pollInterval) {
+		for _, server := range a.network.Map().Servers {
+			if !readers[server.ID] {
+				readers[server.ID] = true
+				tasks.Go(func() error { a.followJournal(ctx, server.ID); return nil })
+			}
+		}
+	}
+	_ = tasks.Wait() // No task fails.
+}
+
+func (a *Archive) followJournal(ctx context.Context, serverID string) {
+	for delay := time.Duration(0); clock.Sleep(ctx, delay); {
+		delay = pollInterval
+		if hasMore := a.readJournal(ctx, serverID); hasMore {
+			delay = minPollInterval
+		}
+	}
+}
+
+// readJournal counts one page. A failure needs no handling, because the coverage names the period that it leaves unread.
+func (a *Archive) readJournal(ctx context.Context, serverID string) (hasMore bool) {
+	a.mutex.Lock()
+	clusterMap := a.updateMapLocked()
+	index, isListed := clusterMap.FindServer(serverID)
+	if !isListed || !a.tally.hasRoomFor(serverID) || a.freeBytes < minFreeBytesForFacts {
+		a.mutex.Unlock()
+		return false
+	}
+	cursor := a.coverage.sources[serverID].cursor
+	a.mutex.Unlock()
+
+	requestedAt := getWallTime()
+	request := &wire.Request{Kind: wire.KindReadJournal, Map: clusterMap.ID(), Journal: &cursor}
+	reply, err := a.network.Call(ctx, clusterMap.Servers[index], request)
+	if err != nil || reply.Status != wire.StatusOK || reply.Journal == nil {
+		return false
+	}
+	a.countPage(serverID, reply.Journal, requestedAt)
+	return !reply.Journal.IsLast()
+}
+
+func (a *Archive) updateMapLocked() *cluster.Map {
+	if clusterMap := a.network.Map(); clusterMap != a.coverage.clusterMap {
+		a.coverage.installMap(clusterMap, getWallTime())
+	}
+	return a.coverage.clusterMap
+}
+
+func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clusterMap := a.updateMapLocked()
+	source := a.coverage.sources[serverID]
+	if source == nil {
+		return
+	}
+	var confirmed []confirmation
+	for _, entry := range page.Entries {
+		confirmed = append(confirmed, a.tally.addReport(clusterMap, report{serverID, entry})...)
+	}
+	now := getWallTime()
+	if len(confirmed) > 0 {
+		if err := a.database.addFacts(confirmed, now); err != nil {
+			panic(err) // The tally never repeats a fact. A database without a log fails only if it is closed or corrupt.
+		}
+	}
+	for _, c := range confirmed {
+		if c.kind == factStored {
+			a.queueFetchLocked(c)
+		}
+	}
+	a.coverage.recordPage(serverID, page, requestedAt, now)
+}
+
+// saveProgress makes the checkpoints durable, together with everything that precedes them.
+func (a *Archive) saveProgress() error {
+	freeBytes, err := a.database.getFreeBytes()
+	a.mutex.Lock()
+	a.freeBytes = freeBytes
+	err = errors.Join(err, a.database.saveState(a.coverage.clusterMap.ClusterID, a.coverage.getStoredForm()))
+	a.mutex.Unlock()
+	if err == nil && freeBytes < minFreeBytesForValues {
+		a.options.Logger.Error("the archive's disk is almost full, so it stores no further values",
+			"directory", a.options.Directory, "free_bytes", freeBytes)
+	}
+	return errors.Join(err, a.database.Flush())
+}
+
+func (a *Archive) expireVersions(ctx context.Context, cutoff time.Time) error {
+	a.mutex.Lock()
+	a.coverage.forgetBefore(cutoff)
+	a.mutex.Unlock()
+	// No flush may save a deletion without the later start of the coverage.
+	if err := a.saveProgress(); err != nil {
+		return err
+	}
+	return a.database.deleteExpiredVersions(ctx, cutoff.Add(-resolutionTime))
+}

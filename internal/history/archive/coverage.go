@@ -1,0 +1,254 @@
+package archive
+
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file decides in which periods a write can have escaped the vote. It does no I/O, and all times are the archive's.
+//
+// Of the q members that acknowledge a write, b may omit it, and b+1 must report it. So the
+// journals of q-2b-1 further members may be missing. A period in which more are missing is a gap.
+
+const (
+	// maxReadDelay is how late a running archive may read a journal, if the other members' reports are still to be there.
+	maxReadDelay = 20 * time.Second
+	// ackSpread is the longest time from a member's acknowledgement to the completion of that write, with a margin.
+	ackSpread = quorum.AckWindow + quorum.AckWindow/10
+	// resolutionTime is the time after which every report that counts has met the others.
+	resolutionTime = maxReadDelay + 2*ackSpread
+	// maxOutageCount bounds the outages of one server. Beyond it, the two closest ones become one.
+	maxOutageCount = 256
+)
+
+// outage is a period in which the archive lacks one member's reports.
+type outage struct {
+	From       time.Time `json:"from"`
+	To         time.Time `json:"to"`
+	Partitions *big.Int  `json:"partitions"` // a bit set, never modified; nil means all
+}
+
+// checkpoint says that the archive has read every entry that a server had at Time.
+type checkpoint struct {
+	Time      time.Time `json:"time"`
+	JournalID uint64    `json:"journal_id"`
+	Offset    uint64    `json:"offset"`
+}
+
+// source is the archive's progress in one server's journal.
+type source struct {
+	cursor wire.JournalCursor
+	// checkpoints ascend. A restart resumes at the first, because the votes on later entries were only in memory.
+	checkpoints []checkpoint
+	hasLoss     bool     // since the last checkpoint
+	partitions  *big.Int // those of the server in any map since the last checkpoint
+	inMap       *big.Int // those in the current map
+}
+
+func (s *source) getReadTime() time.Time { return s.checkpoints[len(s.checkpoints)-1].Time }
+
+// storedCoverage is the stored form of coverage. Its JSON keys are frozen.
+type storedCoverage struct {
+	Since       time.Time             `json:"since"`
+	Epoch       uint64                `json:"epoch"`
+	Checkpoints map[string]checkpoint `json:"checkpoints"`
+	Outages     map[string][]outage   `json:"outages"`
+}
+
+type coverage struct {
+	since      time.Time // the archive knows nothing earlier
+	startedAt  time.Time // of this process
+	clusterMap *cluster.Map
+	sources    map[string]*source
+	// outages is keyed by server ID, or by a name for the member that an epoch has replaced.
+	outages map[string][]outage
+}
+
+// newCoverage resumes stored, which is zero for a new archive.
+func newCoverage(stored storedCoverage, clusterMap *cluster.Map, now time.Time) *coverage {
+	c := &coverage{since: stored.Since, startedAt: now, sources: map[string]*source{}, outages: map[string][]outage{}}
+	if c.since.IsZero() {
+		c.since = now
+		stored.Epoch = clusterMap.Epoch
+	}
+	maps.Copy(c.outages, stored.Outages)
+	for serverID, saved := range stored.Checkpoints {
+		s := &source{cursor: wire.JournalCursor{JournalID: saved.JournalID, Offset: saved.Offset}, checkpoints: []checkpoint{saved}}
+		if stored.Epoch == clusterMap.Epoch {
+			s.partitions = new(big.Int)
+		}
+		c.sources[serverID] = s
+	}
+	c.replaceMap(stored.Epoch, clusterMap, c.findOldestTime(now, func(s *source) time.Time { return s.getReadTime() }), now)
+	return c
+}
+
+func (c *coverage) findOldestTime(oldest time.Time, getTime func(*source) time.Time) time.Time {
+	for _, s := range c.sources {
+		if candidate := getTime(s); candidate.Before(oldest) {
+			oldest = candidate
+		}
+	}
+	return oldest
+}
+
+// installMap follows a change of the map.
+func (c *coverage) installMap(clusterMap *cluster.Map, now time.Time) {
+	// A server that has not been read for longer has an outage of its own.
+	from := c.findOldestTime(now, func(s *source) time.Time {
+		return slices.MaxFunc([]time.Time{s.getReadTime(), now.Add(-maxReadDelay)}, time.Time.Compare)
+	})
+	c.replaceMap(c.clusterMap.Epoch, clusterMap, from, now)
+}
+
+// replaceMap counts each epoch since from as a missing member, because it replaces
+// at most one in each group, whose reports the tally then no longer counts.
+func (c *coverage) replaceMap(previousEpoch uint64, clusterMap *cluster.Map, from, now time.Time) {
+	c.clusterMap = clusterMap
+	if clusterMap.HasChangedServersSince(previousEpoch) {
+		lastEpoch := min(clusterMap.Epoch, previousEpoch+uint64(clusterMap.GroupSize))
+		for epoch := previousEpoch + 1; epoch <= lastEpoch; epoch++ {
+			c.addOutage(fmt.Sprint("epoch ", epoch), outage{From: from, To: now})
+		}
+	}
+	for serverID, s := range c.sources {
+		if _, isListed := clusterMap.FindServer(serverID); !isListed {
+			c.addOutage(serverID, outage{s.getReadTime(), now, s.partitions})
+			delete(c.sources, serverID)
+		}
+	}
+	for _, server := range clusterMap.Servers {
+		s := c.sources[server.ID]
+		if s == nil {
+			s = &source{checkpoints: []checkpoint{{Time: from}}, partitions: new(big.Int)}
+			c.sources[server.ID] = s
+		}
+		s.inMap = new(big.Int)
+		for _, partition := range clusterMap.GetPartitionsOf(server.ID) {
+			s.inMap.SetBit(s.inMap, int(partition), 1)
+		}
+		s.partitions = joinPartitions(s.partitions, s.inMap)
+	}
+}
+
+func joinPartitions(a, b *big.Int) *big.Int {
+	if a == nil || b == nil {
+		return nil
+	}
+	return new(big.Int).Or(a, b)
+}
+
+// recordPage advances the server's cursor over page, which the archive had requested at requestedAt.
+func (c *coverage) recordPage(serverID string, page *wire.JournalPage, requestedAt, now time.Time) {
+	s := c.sources[serverID]
+	s.hasLoss = s.hasLoss || page.Start != s.cursor
+	s.cursor = page.Start
+	s.cursor.Offset += uint64(len(page.Entries))
+	if !page.IsLast() {
+		return
+	}
+	isLate := now.Sub(s.getReadTime()) > maxReadDelay && now.Sub(c.startedAt) > maxReadDelay
+	if s.hasLoss || isLate {
+		c.addOutage(serverID, outage{s.getReadTime(), now, s.partitions})
+	}
+	s.hasLoss = false
+	s.partitions = s.inMap
+	s.checkpoints = append(s.checkpoints, checkpoint{requestedAt, s.cursor.JournalID, s.cursor.Offset})
+	for now.Sub(c.startedAt) > resolutionTime && len(s.checkpoints) > 1 && now.Sub(s.checkpoints[1].Time) > resolutionTime {
+		s.checkpoints = s.checkpoints[1:]
+	}
+	if s.checkpoints[0].JournalID == 0 {
+		s.checkpoints[0] = checkpoint{s.checkpoints[0].Time, page.Start.JournalID, 0} // Its outage is stored already.
+	}
+}
+
+func (c *coverage) addOutage(name string, added outage) {
+	added.To = added.To.Add(ackSpread)
+	outages := append(c.outages[name], added)
+	if len(outages) > maxOutageCount {
+		getDistance := func(index int) time.Duration { return outages[index].From.Sub(outages[index-1].To) }
+		closest := 1
+		for index := 2; index < len(outages); index++ {
+			if getDistance(index) < getDistance(closest) {
+				closest = index
+			}
+		}
+		first, second := outages[closest-1], outages[closest]
+		from := slices.MinFunc([]time.Time{first.From, second.From}, time.Time.Compare)
+		outages = slices.Replace(outages, closest-1, closest+1, outage{from, second.To, joinPartitions(first.Partitions, second.Partitions)})
+	}
+	c.outages[name] = outages
+}
+
+// forgetBefore makes the archive claim nothing about the time before since.
+func (c *coverage) forgetBefore(since time.Time) {
+	if !since.After(c.since) {
+		return
+	}
+	c.since = since
+	for name, outages := range c.outages {
+		if c.outages[name] = slices.DeleteFunc(outages, func(o outage) bool { return o.To.Before(since) }); len(c.outages[name]) == 0 {
+			delete(c.outages, name)
+		}
+	}
+}
+
+// listCoveredPeriods returns the periods until now in which every acknowledged write of partition has got its votes.
+func (c *coverage) listCoveredPeriods(partition uint32, now time.Time) (covered []history.Interval) {
+	type change struct {
+		at    time.Time
+		count int
+	}
+	var changes []change
+	for _, intervals := range c.listMissingPeriods(partition, now) {
+		for _, interval := range history.JoinIntervals(intervals) {
+			changes = append(changes, change{interval.From, 1}, change{interval.To, -1})
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return a.at.Compare(b.at) })
+	toleratedCount := c.clusterMap.Thresholds().WriteQuorum - 2*c.clusterMap.Faults - 1
+	missingCount, from := 0, c.since
+	for _, next := range changes {
+		if missingCount <= toleratedCount && next.at.After(from) && from.Before(now) {
+			covered = append(covered, history.Interval{From: from, To: next.at})
+		}
+		from = slices.MaxFunc([]time.Time{from, next.at}, time.Time.Compare)
+		missingCount += next.count
+	}
+	return history.JoinIntervals(covered)
+}
+
+// listMissingPeriods includes the time since each member's last checkpoint.
+func (c *coverage) listMissingPeriods(partition uint32, now time.Time) map[string][]history.Interval {
+	periods := map[string][]history.Interval{}
+	addPeriod := func(name string, o outage) {
+		if o.Partitions == nil || o.Partitions.Bit(int(partition)) == 1 {
+			periods[name] = append(periods[name], history.Interval{From: o.From, To: o.To})
+		}
+	}
+	for name, outages := range c.outages {
+		for _, o := range outages {
+			addPeriod(name, o)
+		}
+	}
+	for serverID, s := range c.sources {
+		addPeriod(serverID, outage{s.getReadTime(), now.Add(ackSpread), s.partitions})
+	}
+	return periods
+}
+
+func (c *coverage) getStoredForm() storedCoverage {
+	stored := storedCoverage{Since: c.since, Epoch: c.clusterMap.Epoch, Checkpoints: map[string]checkpoint{}, Outages: c.outages}
+	for serverID, s := range c.sources {
+		stored.Checkpoints[serverID] = s.checkpoints[0]
+	}
+	return stored
+}

@@ -1,0 +1,285 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file defines the stored form of an archive. Each key starts with one of these bytes.
+const (
+	stateTable   = 'a' // -> storedState
+	erasureTable = 'e' // record -> the ETag below which its values are erased
+	factTable    = 'f' // record, ETag, factKind, client ID -> time
+	commitTable  = 't' // time, record, ETag -> nothing
+	valueTable   = 'v' // record, ETag -> envelope
+
+	formatVersion = 1
+
+	etagBytes       = 4*8 + 32
+	versionKeyBytes = 1 + len(wire.RecordID{}) + etagBytes
+
+	// maxPageBytes ends a page once its values have this size.
+	maxPageBytes = 1 << 20
+)
+
+type storedState struct {
+	FormatVersion int            `json:"format_version"`
+	ClusterID     string         `json:"cluster_id"`
+	Coverage      storedCoverage `json:"coverage"`
+}
+
+// database has no write-ahead log, whose recycled files would keep erased values. A crash loses
+// what followed the last flush, including the later checkpoints, so the journals supply it again.
+type database struct {
+	*pebble.DB
+	directory string
+}
+
+// pebbleLogger keeps only errors.
+type pebbleLogger struct{ *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.Error("the archive's database has failed", "error", fmt.Sprintf(format, arguments...))
+}
+
+func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
+
+func openDatabase(directory, clusterID string, logger *slog.Logger) (database, storedCoverage, error) {
+	options := &pebble.Options{DisableWAL: true, Logger: pebbleLogger{logger}, MemTableSize: 64 << 20}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return database{}, storedCoverage{}, err
+	}
+	d := database{db, directory}
+	state := storedState{FormatVersion: formatVersion, ClusterID: clusterID}
+	encoded, err := d.readKey([]byte{stateTable})
+	if encoded != nil {
+		err = json.Unmarshal(encoded, &state)
+	}
+	if err == nil && (state.FormatVersion != formatVersion || state.ClusterID != clusterID) {
+		err = fmt.Errorf("it has format %d and belongs to cluster %s, expected format %d and cluster %s",
+			state.FormatVersion, state.ClusterID, formatVersion, clusterID)
+	}
+	if err != nil {
+		return database{}, storedCoverage{}, errors.Join(err, db.Close())
+	}
+	return d, state.Coverage, nil
+}
+
+// readKey returns nil for an absent key.
+func (d database) readKey(key []byte) ([]byte, error) {
+	value, closer, err := d.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func (d database) getFreeBytes() (uint64, error) {
+	usage, err := vfs.Default.GetDiskUsage(d.directory)
+	return usage.AvailBytes, err
+}
+
+// appendETag keeps the order of wire.Version.Compare.
+func appendETag(key []byte, etag wire.Version) []byte {
+	for _, field := range []uint64{etag.Counter, uint64(etag.UnixNano), etag.GetOrigin(), etag.Sequence} {
+		key = binary.BigEndian.AppendUint64(key, field)
+	}
+	return append(key, etag.Digest[:]...)
+}
+
+func decodeETag(encoded []byte) wire.Version {
+	getField := func(index int) uint64 { return binary.BigEndian.Uint64(encoded[8*index:]) }
+	etag := wire.Version{Counter: getField(0), UnixNano: int64(getField(1)), Sequence: getField(3), Digest: [32]byte(encoded[32:])}
+	if etag.Sequence > 0 {
+		etag.Origin = getField(2)
+	}
+	return etag
+}
+
+func encodeRecordKey(table byte, record wire.RecordID) []byte {
+	return append([]byte{table}, record[:]...)
+}
+
+func encodeVersionKey(table byte, id versionID) []byte {
+	return appendETag(encodeRecordKey(table, id.record), id.etag)
+}
+
+func (d database) saveState(clusterID string, coverage storedCoverage) error {
+	encoded, err := json.Marshal(storedState{formatVersion, clusterID, coverage})
+	if err != nil {
+		return err
+	}
+	return d.Set([]byte{stateTable}, encoded, pebble.NoSync)
+}
+
+func (d database) addFacts(confirmed []confirmation, now time.Time) error {
+	batch := d.NewBatch()
+	defer batch.Close()
+	for _, c := range confirmed {
+		key := append(append(encodeVersionKey(factTable, c.versionID), byte(c.kind)), c.clientID...)
+		_ = batch.Set(key, binary.BigEndian.AppendUint64(nil, c.unixNano), nil) // Only an indexed batch can fail.
+		if c.kind == factCommitted {
+			_ = batch.Set(appendETag(append(encodeCommitTime(now), c.record[:]...), c.etag), nil, nil)
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func encodeCommitTime(at time.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte{commitTable}, uint64(at.UnixNano()))
+}
+
+// readErasure returns the ETag below which the values of record are erased, or the zero version.
+func (d database) readErasure(record wire.RecordID) (wire.Version, error) {
+	encoded, err := d.readKey(encodeRecordKey(erasureTable, record))
+	if encoded == nil {
+		return wire.Version{}, err
+	}
+	return decodeETag(encoded), nil
+}
+
+// needsValue reports whether the value of id is neither stored nor erased.
+func (d database) needsValue(id versionID) (bool, error) {
+	erasedBelow, err := d.readErasure(id.record)
+	if err != nil || id.etag.Less(erasedBelow) {
+		return false, err
+	}
+	stored, err := d.readKey(encodeVersionKey(valueTable, id))
+	return stored == nil && err == nil, err
+}
+
+// addValue must not run concurrently with deleteValues.
+func (d database) addValue(id versionID, stored []byte) error {
+	if isNeeded, err := d.needsValue(id); !isNeeded {
+		return err
+	}
+	return d.Set(encodeVersionKey(valueTable, id), stored, pebble.NoSync)
+}
+
+func getValueRange(erasure history.Erasure) (start, end []byte) {
+	return encodeRecordKey(valueTable, erasure.Record), encodeVersionKey(valueTable, versionID{erasure.Record, erasure.Below})
+}
+
+func (d database) deleteValues(erasure history.Erasure) error {
+	erasedBelow, err := d.readErasure(erasure.Record)
+	if err != nil || erasure.Below.Less(erasedBelow) {
+		return err
+	}
+	start, end := getValueRange(erasure)
+	return errors.Join(
+		d.Set(encodeRecordKey(erasureTable, erasure.Record), appendETag(nil, erasure.Below), pebble.NoSync),
+		d.DeleteRange(start, end, pebble.NoSync))
+}
+
+// compactValues makes deleteValues durable, and rewrites the files that have held those values.
+func (d database) compactValues(ctx context.Context, erasures []history.Erasure) error {
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	for _, erasure := range erasures {
+		start, end := getValueRange(erasure)
+		if err := d.Compact(ctx, start, end, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteExpiredVersions deletes each version that a Commit before cutoff has replaced.
+func (d database) deleteExpiredVersions(ctx context.Context, cutoff time.Time) error {
+	end := encodeCommitTime(cutoff)
+	return d.deleteKeys([]byte{commitTable}, end, func(key []byte) error {
+		recordAndETag := key[len(end):]
+		record := wire.RecordID(recordAndETag)
+		for _, table := range []byte{valueTable, factTable} {
+			if err := d.deleteKeys(encodeRecordKey(table, record), slices.Concat([]byte{table}, recordAndETag), nil); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// deleteKeys calls beforeDeletion, unless that is nil, for each key. Millions of range deletions would slow every read.
+func (d database) deleteKeys(start, end []byte, beforeDeletion func(key []byte) error) error {
+	keys, err := d.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	for keys.First(); keys.Valid() && err == nil; keys.Next() {
+		if beforeDeletion != nil {
+			err = beforeDeletion(keys.Key())
+		}
+		if err == nil {
+			err = d.Delete(keys.Key(), pebble.NoSync)
+		}
+	}
+	return errors.Join(err, keys.Close())
+}
+
+// readPage fills in the entries of the answer to query.
+func (d database) readPage(query history.Query) (page history.Page, err error) {
+	erasedBelow, err := d.readErasure(query.Record)
+	if err != nil {
+		return page, err
+	}
+	facts, err := d.NewIter(&pebble.IterOptions{
+		LowerBound: encodeRecordKey(factTable, query.Record),
+		UpperBound: append(encodeVersionKey(factTable, versionID{query.Record, query.Highest}), 0xff),
+	})
+	if err != nil {
+		return page, err
+	}
+	defer func() { err = errors.Join(err, facts.Close()) }()
+	valueBytes := 0
+	for facts.Last(); facts.Valid(); facts.Prev() {
+		etag := decodeETag(facts.Key()[versionKeyBytes-etagBytes:])
+		if len(page.Entries) == 0 || page.Entries[len(page.Entries)-1].ETag != etag {
+			if page.HasMore = len(page.Entries) >= max(query.Limit, 1) || valueBytes >= maxPageBytes; page.HasMore {
+				break
+			}
+			stored, err := d.readKey(encodeVersionKey(valueTable, versionID{query.Record, etag}))
+			if err != nil {
+				return page, err
+			}
+			valueBytes += len(stored)
+			page.Entries = append(page.Entries, history.Entry{ETag: etag, Stored: stored, IsErased: etag.Less(erasedBelow)})
+		}
+		applyFact(&page.Entries[len(page.Entries)-1], facts.Key()[versionKeyBytes:], facts.Value())
+	}
+	return page, nil
+}
+
+func applyFact(entry *history.Entry, kindAndClientID, encodedTime []byte) {
+	switch factKind(kindAndClientID[0]) {
+	case factCommitted:
+		entry.IsCommitted = true
+	case factReplaced:
+		entry.IsReplaced = true
+	case factSender:
+		entry.SenderIDs = append(entry.SenderIDs, string(kindAndClientID[1:]))
+	case factTime:
+		entry.Time = time.Unix(0, int64(binary.BigEndian.Uint64(encodedTime))).UTC()
+	}
+}

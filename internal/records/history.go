@@ -1,0 +1,302 @@
+package records
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/sentinel"
+)
+
+// The limits of HistoryRequest.Limit.
+const (
+	DefaultHistoryLimit = 100
+	MaxHistoryLimit     = 1000
+)
+
+// ErrVersionNotKept is maskstore.ErrVersionNotKept.
+var ErrVersionNotKept = sentinel.New("no archive has the value of that version")
+
+// HistoryRequest selects versions of one record. Only Key is required.
+type HistoryRequest struct {
+	Key string
+	// Before, unless zero, selects the versions below it. Pass the Next of a History to continue that.
+	Before wire.Version
+	// Limit is the most versions to return, up to 1,000. The default is 100.
+	Limit int
+}
+
+// History lists versions of one record.
+type History struct {
+	Entries []HistoryEntry // the newest first
+	// Next is the Before of the request for the older versions, or zero if there are none.
+	Next wire.Version
+	// Since is when the archives' knowledge begins. It is zero if they have none yet.
+	Since time.Time
+	// Gaps are the later periods in which acknowledged writes may be missing from Entries.
+	Gaps []history.Interval
+}
+
+// Effect says whether a version took effect.
+type Effect string
+
+const (
+	// EffectApplied means that the version was the record's value.
+	EffectApplied Effect = "applied"
+	// EffectReplaced means that a concurrent write replaced the version before anybody could read it.
+	EffectReplaced Effect = "replaced"
+	// EffectUncertain means that a client sent the version, and nothing proves that its write completed.
+	EffectUncertain Effect = "uncertain"
+)
+
+// Content says what an archive has of a version.
+type Content string
+
+// Only with the first two, a HistoryEntry has its Authors and ValueBytes.
+const (
+	ContentValue    Content = "value"
+	ContentDeletion Content = "deletion"
+	ContentMissing  Content = "missing"
+	ContentErased   Content = "erased"
+)
+
+// HistoryEntry describes one version.
+type HistoryEntry struct {
+	Version wire.Version `json:"-"`
+	// Time is when the servers stored the version, or zero if too few have reported that.
+	Time   time.Time `json:"time,omitzero"`
+	Effect Effect    `json:"effect"`
+	// Writer is the ID in the certificate that sent the version. Unless
+	// IsWriterVerified is set, it is only the name that the version states.
+	Writer           string `json:"writer,omitempty"`
+	IsWriterVerified bool   `json:"writer_verified"`
+	// Authors are the callers whose changes the writer has applied, in that order. A batch of patches has several.
+	Authors           []Author `json:"authors,omitempty"`
+	HasOmittedAuthors bool     `json:"authors_omitted,omitempty"`
+	Content           Content  `json:"content"`
+	ValueBytes        int      `json:"size"`
+	// IsBaseMissing says that the archives lack the version which this one replaced.
+	IsBaseMissing bool `json:"base_missing,omitempty"`
+
+	base uint64 // see attribution
+}
+
+// ReadHistory returns the History together with ErrIncomplete if that has a gap, or lacks a version between two others.
+func (s *Store) ReadHistory(ctx context.Context, request HistoryRequest, limit *MemoryLimit) (History, error) {
+	ctx, cancel := applyHistoryTimeout(ctx)
+	defer cancel()
+	id := s.keyring.GetRecordID(request.Key)
+	maxCount := min(cmp.Or(max(request.Limit, 0), DefaultHistoryLimit), MaxHistoryLimit)
+	// The read also keeps a revoked client out, whatever list the archive has.
+	current, err := s.ReadWithLimit(ctx, request.Key, limit)
+	if err != nil && !errors.Is(err, ErrUndecryptable) {
+		return History{}, err
+	}
+	query := history.Query{Record: id, Highest: wire.MaxETag}
+	if !request.Before.IsZero() {
+		query.Highest = getETagBelow(request.Before)
+	}
+	isCurrentSelected := !current.Version.IsZero() && !query.Highest.Less(current.Version)
+	var result History
+	for pageCount, hasMore := 0, true; hasMore && len(result.Entries) <= maxCount; pageCount++ {
+		query.Limit = maxCount + 1 - len(result.Entries) // The further entry shows whether the last one's base is there.
+		// No page is sufficient by itself, because another archive may be older.
+		page, err := s.queryArchives(ctx, query, func(history.Page) bool { return false })
+		if err != nil {
+			return History{}, err
+		}
+		if pageCount == 0 {
+			result.Since, result.Gaps = findGaps(page)
+		}
+		for _, archived := range page.Entries {
+			entry, err := s.describeVersion(ctx, request.Key, archived, limit)
+			if err != nil {
+				return History{}, err
+			}
+			result.Entries = append(result.Entries, entry)
+			query.Highest = getETagBelow(archived.ETag)
+		}
+		hasMore = page.HasMore
+	}
+	if isCurrentSelected {
+		result.Entries = addCurrentVersion(result.Entries, current, err == nil)
+	}
+	return finishHistory(result, maxCount)
+}
+
+func applyHistoryTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, 10*time.Second)
+}
+
+// getETagBelow returns an ETag below every one with the text of version, and above all lower ones.
+func getETagBelow(version wire.Version) wire.Version {
+	clear(version.Digest[8:])
+	below := version.ETag().GetPredecessor().ETag()
+	below.Ballot = wire.Ballot{}
+	return below
+}
+
+func (s *Store) queryArchives(ctx context.Context, query history.Query, isSufficient func(history.Page) bool) (history.Page, error) {
+	page, err := s.GetArchiveClient().Query(ctx, query, isSufficient)
+	if err != nil && !errors.Is(err, history.ErrNoArchive) {
+		err = fmt.Errorf("%w: no archive answered: %w", register.ErrUnavailable, err)
+	}
+	return page, err
+}
+
+// GetArchiveClient returns a client of the archives among the host's repair agents.
+func (s *Store) GetArchiveClient() history.Client {
+	client, agents := s.coordinator.GetAgentClient()
+	return history.Client{AgentClient: client, Agents: agents}
+}
+
+func findGaps(page history.Page) (since time.Time, gaps []history.Interval) {
+	var coveredUntil time.Time
+	for _, period := range page.Covered {
+		if since.IsZero() {
+			since = period.From
+		} else {
+			gaps = append(gaps, history.Interval{From: coveredUntil, To: period.From})
+		}
+		coveredUntil = period.To
+	}
+	if !page.IsCurrent {
+		gaps = append(gaps, history.Interval{From: coveredUntil, To: time.Now().UTC()})
+	}
+	return since, gaps
+}
+
+// openArchivedVersion returns ErrVersionNotKept if the archives lack the value, or have one that is not authentic.
+func (s *Store) openArchivedVersion(ctx context.Context, key string, archived history.Entry, limit *MemoryLimit) (Record, error) {
+	if !archived.ETag.MatchesValue(archived.Stored) {
+		return Record{}, ErrVersionNotKept
+	}
+	return s.openRecord(ctx, s.keyring.GetRecordID(key), key, register.ReadResult{Version: archived.ETag, Value: archived.Stored}, limit)
+}
+
+func (s *Store) describeVersion(ctx context.Context, key string, archived history.Entry, limit *MemoryLimit) (HistoryEntry, error) {
+	entry := HistoryEntry{Version: archived.ETag, Time: archived.Time, Effect: EffectUncertain, Content: ContentMissing}
+	switch {
+	case archived.IsCommitted:
+		entry.Effect = EffectApplied
+	case archived.IsReplaced:
+		entry.Effect = EffectReplaced
+	}
+	record, err := s.openArchivedVersion(ctx, key, archived, limit)
+	switch {
+	case archived.IsErased:
+		entry.Content = ContentErased
+	case err == nil:
+		entry.addContent(record)
+	case !errors.Is(err, ErrVersionNotKept) && !errors.Is(err, ErrUndecryptable):
+		return HistoryEntry{}, err
+	}
+	// A breached client can repeat another's bytes as its own, and so become a second sender.
+	if len(archived.SenderIDs) == 1 {
+		entry.Writer = archived.SenderIDs[0]
+	}
+	entry.IsWriterVerified = slices.Contains(archived.SenderIDs, entry.Writer)
+	return entry, nil
+}
+
+func (e *HistoryEntry) addContent(record Record) {
+	decoded := decodeAttribution(record.Plaintext)
+	e.Writer = cmp.Or(e.Writer, record.Writer)
+	e.Authors = decoded.authors
+	e.HasOmittedAuthors = decoded.hasOmittedAuthors
+	e.base = decoded.base
+	e.ValueBytes = len(record.Value)
+	e.Content = ContentValue
+	if record.Deleted {
+		e.Content = ContentDeletion
+	}
+}
+
+// addCurrentVersion adds what an ordinary read has shown, which the archives may lack.
+func addCurrentVersion(entries []HistoryEntry, current Record, isDecrypted bool) []HistoryEntry {
+	index, isListed := slices.BinarySearchFunc(entries, current.Version, func(entry HistoryEntry, version wire.Version) int {
+		return version.Compare(entry.Version)
+	})
+	if !isListed {
+		entries = slices.Insert(entries, index, HistoryEntry{Version: current.Version, Content: ContentMissing})
+	}
+	entries[index].Effect = EffectApplied
+	if isDecrypted {
+		entries[index].addContent(current)
+	}
+	return entries
+}
+
+// finishHistory follows each applied version to its base, which has taken effect too, and applies maxCount.
+func finishHistory(result History, maxCount int) (History, error) {
+	entries, holeCount := result.Entries, 0
+	for index := range entries[:min(len(entries), maxCount)] {
+		entry, older := &entries[index], entries[index+1:]
+		if entry.Effect != EffectApplied || entry.base == 0 {
+			continue
+		}
+		baseIndex := slices.IndexFunc(older, func(other HistoryEntry) bool { return getDigestPrefix(other.Version) == entry.base })
+		switch {
+		case baseIndex >= 0:
+			older[baseIndex].Effect = EffectApplied
+		case len(entries) <= maxCount: // It may otherwise be on the next page.
+			entry.IsBaseMissing = true
+			if len(older) > 0 {
+				holeCount++
+			}
+		case slices.ContainsFunc(older, func(other HistoryEntry) bool { return other.Effect == EffectApplied }):
+			entry.IsBaseMissing = true
+			holeCount++
+		}
+	}
+	if len(entries) > maxCount {
+		result.Entries = entries[:maxCount]
+		result.Next = entries[maxCount-1].Version
+	}
+	if len(result.Gaps) > 0 || holeCount > 0 {
+		return result, &incompleteHistoryError{len(result.Gaps), holeCount}
+	}
+	return result, nil
+}
+
+type incompleteHistoryError struct{ gapCount, holeCount int }
+
+func (e *incompleteHistoryError) Error() string {
+	return fmt.Sprintf("the history is incomplete: periods in which writes may be missing: %d; versions whose base is missing: %d",
+		e.gapCount, e.holeCount)
+}
+
+func (*incompleteHistoryError) Is(target error) bool { return target == ErrIncomplete }
+
+// ReadArchivedVersion returns the record as version left it. version may have been parsed from its text.
+func (s *Store) ReadArchivedVersion(ctx context.Context, key string, version wire.Version, limit *MemoryLimit) (Record, error) {
+	ctx, cancel := applyHistoryTimeout(ctx)
+	defer cancel()
+	text := version.String()
+	current, err := s.ReadWithLimit(ctx, key, limit)
+	if current.Version.String() == text || (err != nil && !errors.Is(err, ErrUndecryptable)) {
+		return current, err
+	}
+	query := history.Query{Record: s.keyring.GetRecordID(key), Highest: version.ETag(), Limit: 1}
+	copy(query.Highest.Digest[8:], wire.MaxETag.Digest[:])
+	hasValue := func(page history.Page) bool {
+		return len(page.Entries) > 0 && page.Entries[0].ETag.String() == text && page.Entries[0].Stored != nil
+	}
+	page, err := s.queryArchives(ctx, query, hasValue)
+	if err != nil {
+		return Record{}, err
+	}
+	if !hasValue(page) {
+		return Record{}, ErrVersionNotKept
+	}
+	return s.openArchivedVersion(ctx, key, page.Entries[0], limit)
+}

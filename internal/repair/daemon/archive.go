@@ -1,0 +1,66 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/pki"
+)
+
+const maxArchiveRequestBytes = 16 << 20
+
+// addArchiveRoutes answers 204 on an agent without an archive, so that a caller can tell that from a failure.
+func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
+	queryArchive := func(ctx context.Context, query history.Query) (any, error) { return d.archive.Query(ctx, query) }
+	eraseValues := func(ctx context.Context, erasures []history.Erasure) (any, error) {
+		return len(erasures), d.archive.Erase(ctx, erasures)
+	}
+	mux.Handle("POST "+history.QueryPath, newArchiveHandler(d, queryArchive, pki.RoleClient))
+	mux.Handle("POST "+history.ErasurePath, newArchiveHandler(d, eraseValues, pki.RoleAdmin))
+}
+
+// newArchiveHandler admits role and the administrator.
+func newArchiveHandler[Input any](d *daemon, execute func(context.Context, Input) (any, error), role pki.Role) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		caller, err := pki.GetPeerIdentity(*request.TLS)
+		if err != nil || (caller.Role != role && caller.Role != pki.RoleAdmin) {
+			http.Error(writer, fmt.Sprintf("the certificate has role %s, expected %s", caller.Role, role), http.StatusForbidden)
+			return
+		}
+		if d.archive == nil {
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
+		var input Input
+		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxArchiveRequestBytes)).Decode(&input); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		if !d.archiveUsers.TryRLock() {
+			http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
+			return
+		}
+		// The listener's timeouts are too short for a compaction. Its connections support deadlines.
+		controller := http.NewResponseController(writer)
+		_ = controller.SetReadDeadline(time.Time{})
+		output, err := execute(request.Context(), input)
+		d.archiveUsers.RUnlock()
+		_ = controller.SetWriteDeadline(time.Now().Add(time.Minute))
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(output) // The caller sees a truncated body.
+	}
+}
+
+// runArchive closes the archive when ctx ends.
+func (d *daemon) runArchive(ctx context.Context) error {
+	d.archive.Run(ctx)
+	d.archiveUsers.Lock()
+	return d.archive.Close()
+}

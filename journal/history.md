@@ -1,0 +1,39 @@
+# History from journals in memory, and an archive that votes
+
+## Problem
+
+Release 0.4.0 could not say who changed an allergy, or what the list was before. A history must stay right beside lying servers, must not let a stolen workstation remove its traces, and must not slow the main job.
+
+## Options
+
+| | A record for each version | Versions kept by the servers | Journals and an archive |
+|---|---|---|---|
+| Cost | Doubling the writes of `peak.toml` cost 47 to 52% in an earlier trial. | Ten copies of every old value, which repair must copy and on whose expiry members must agree | One copy for each archive. Repair is unchanged. |
+| A thief | Skips or overwrites the entry | Cannot remove it | Cannot remove it |
+
+Only the third was built. [The manual](../docs/history.md) describes it.
+
+## Corrections to the first design
+
+- **The journal is in memory.** The plan was 2 GiB on disk, synced every second. That needs a stored format, and rules for full disks, old disks and erasure. It would only preserve entries whose values are gone after 5 s anyway.
+  A restart now costs one member's journal for a moment, and a group tolerates three. A server without an archive records nothing.
+- **Seven journals suffice, not q.** The plan called a period covered if q journals were complete, so one restart beside two silent liars made a gap. The bound is q-2b-1 missing journals.
+- **A flag says "mine", not "copied".** The plan verified a writer by the absence of the write-back flag. That flag only opens a server's reserves. A client sets it on some of its own Stores and omits it on some copies,
+  so a thief who named a clinician could have had that clinician's write-back verify the name. `IsOriginal` is set only by the code that encrypts, and its absence is the safe case.
+- **Each version names its base.** A write can be acknowledged through a successor that built on it while only b+1 members held it, of which b may omit it. No count of journals shows that.
+  The successor's envelope has the start of its base's digest, so the client names the hole. The same link proves that a version without a Commit took effect.
+- **Only members vote.** The fault model bounds the liars of a group, and not those of the cluster.
+- **Coverage uses only the archive's clock,** so a server's clock cannot move a gap.
+- **The database has no write-ahead log,** because Pebble recycles those files, and they would keep erased values. A restart instead resumes 24 s before its last flush, which also repeats the votes that were only in memory.
+
+Not built: a scan of the versions that precede an archive's first start, and verified authors within a batch.
+
+## Checks
+
+`TestEveryAcknowledgedWriteIsConfirmedOrInAGap` runs the tally and the coverage under crashes, silences and restarts of the archive. Six rules were broken by hand, and a test failed for each.
+The first model missed two of them, late reads and resuming at the latest checkpoint, because all acknowledgements of a write had the same time. It now spreads them over 2 s.
+No test fails without the explicit compaction after an erasure, because Pebble's own compaction removes the values of so small a database too.
+
+On real processes, two liars falsified their journals while two servers and an archive were killed and a server left the cluster. All 1,798 acknowledged writes had their verified writer, and 1,797 their value. There was no gap.
+
+Pebble adds 11 MB to the 32 MB of the command. The time of its packages' initialization was within the noise of three runs. The Go library does not import it.
