@@ -38,8 +38,16 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 		return readResult{}, newAuditProblem()
 	}
 	needsValue := func(metadata records.Metadata) bool { return !r.omitsValue && c.checkReadResult(r, metadata) == nil }
-	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
-		metadata, value, err := h.readFromStore(ctx, r, limit, needsValue)
+	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
+		var metadata records.Metadata
+		var value []byte
+		if r.version.IsZero() {
+			metadata, value, err = h.store.ReadIfNeeded(ctx, r.key, limit, needsValue)
+		} else {
+			var archived records.Record
+			archived, err = h.store.ReadArchivedVersion(ctx, r.key, r.version, limit)
+			metadata, value = archived.GetMetadata(), archived.Value
+		}
 		if err != nil {
 			return err
 		}
@@ -67,16 +75,6 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 		reservation.Release()
 	}
 	return record, failure
-}
-
-func (h *handler) readFromStore(
-	ctx context.Context, r read, limit *records.MemoryLimit, needsValue func(records.Metadata) bool,
-) (records.Metadata, []byte, error) {
-	if r.version.IsZero() {
-		return h.store.ReadIfNeeded(ctx, r.key, limit, needsValue)
-	}
-	record, err := h.store.ReadArchivedVersion(ctx, r.key, r.version, limit)
-	return record.GetMetadata(), record.Value, err
 }
 
 // checkReadResult returns the response for a version that r cannot return. A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.

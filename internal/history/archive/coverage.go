@@ -172,7 +172,8 @@ func (c *coverage) recordPage(serverID string, page *wire.JournalPage, requested
 
 func (c *coverage) addOutage(name string, added outage) {
 	added.To = added.To.Add(ackSpread)
-	outages := append(c.outages[name], added)
+	outages := c.outages[name]
+	outages = append(outages, added)
 	if len(outages) > maxOutageCount {
 		getDistance := func(index int) time.Duration { return outages[index].From.Sub(outages[index-1].To) }
 		closest := 1
