@@ -89,6 +89,7 @@ func printCounts(output io.Writer, counts bulk.Counts) {
 	printNonzeroCount(output, "  %d need no change\n", counts.SkippedIdentical)
 	printNonzeroCount(output, "  %d keep an edit or a conflicting value\n", counts.SkippedEdited)
 	printNonzeroCount(output, "  %d keep an imported value\n", counts.SkippedImported)
+	printNonzeroCount(output, "  %d stay erased\n", counts.SkippedErased)
 }
 
 func printNonzeroCount(output io.Writer, format string, count int64) {

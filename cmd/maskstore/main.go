@@ -107,6 +107,7 @@ func newRootCommand() *cobra.Command {
 		newImportCommand(),
 		newExportCommand(),
 		newRestoreCommand(),
+		newEraseCommand(),
 	})
 	markRunErrors(root)
 	return root

@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster/distribution"
@@ -68,6 +70,11 @@ func runRecover(a *administration, options recovery.RecoverOptions, isJSON bool)
 	summary, err := recovery.Recover(a, options)
 	if err == nil || summary.RecoveredPartitionCount+summary.FailedPartitionCount > 0 {
 		err = errors.Join(err, printLine(summary, recovery.FormatSummary(summary, options.IsDryRun)))
+	}
+	if err == nil && !options.IsDryRun && a.Store().Map().Recovery.CountSuspendedPartitions() == 0 { // otherwise restore does it
+		return runWithEraser(a.command, bulk.Options{}, func(eraser *erasure.Eraser) error {
+			return eraser.RepeatAfterRecovery(a.command.Context())
+		})
 	}
 	return explainRecoveryError(summary, err)
 }

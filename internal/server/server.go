@@ -87,6 +87,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 		ServerID:             identity.ID,
 		Release:              buildinfo.GetVersion(),
 		Directory:            configuration.DataDirectory,
+		GetWallTime:          time.Now,
 		BootstrapMap:         store.Map(),
 		BootstrapRevocations: store.Revocations(),
 		PublicKey:            store.PublicKey(),

@@ -27,7 +27,7 @@ type maintenancePlan struct {
 }
 
 // planMaintenance compacts a damaged segment, or else the emptiest one while the log is more than twice
-// as large as its live data or space is short. The caller holds manifestMutex.
+// as large as its live data or space is short, or else one whose purge is due. The caller holds manifestMutex.
 func (l *Log) planMaintenance() (plan maintenancePlan) {
 	l.appendMutex.Lock()
 	freeBytes, diskPressure := l.getFreeBytes(PriorityMaintenance), l.getPressureAt(l.getFreeBytes(PriorityWrite))
@@ -36,7 +36,8 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 		return plan // Another program has filled the disk, and even a new manifest might not fit.
 	}
 	var totalBytes, liveBytes int64
-	var emptiest *segment
+	var emptiest, purged *segment
+	now := l.getWallTime()
 	lowestLiveShare := maxLiveShares[diskPressure]
 	for _, s := range *l.segments.Load() {
 		diskBytes, live := s.getDiskBytes(), s.liveBytes.Load()
@@ -47,6 +48,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 			continue
 		}
 		totalBytes, liveBytes = totalBytes+diskBytes, liveBytes+live
+		isPurgeDue := l.isPurgeDue(s, now)
 		if !s.isSealed || s.lengthWithTail != 0 || live > max(freeBytes, 0) {
 			continue
 		}
@@ -56,14 +58,19 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 		if s.isDamaged.Load() {
 			plan.victim = s
 		}
+		if isPurgeDue {
+			purged = s
+		}
 	}
 	minBytes, pressure := int64(l.getMinSegmentBytes()), l.GetPressure()
 	if pressure > PressureNone || lowestLiveShare < maxLiveShares[PressureNone] && totalBytes > 2*liveBytes+minBytes {
 		plan.victim = cmp.Or(plan.victim, emptiest)
 	}
+	plan.victim = cmp.Or(plan.victim, purged)
 	segmentBytes := cmp.Or(int64(l.options.SegmentBytes), min(max((liveBytes-l.retainedBytes)/8, minSegmentBytes), maxSegmentBytes))
 	hasGarbageOnlyInHead := emptiest == nil && l.head.releasedBytes.Load() > max(l.head.getDiskBytes(), minBytes)/32
 	plan.rotatesHead = int64(l.head.length.Load()) >= segmentBytes || l.head.isDamaged.Load() || diskPressure == PressureHigh && hasGarbageOnlyInHead
+	plan.rotatesHead = plan.rotatesHead || l.isPurgeDue(l.head, now)
 	return plan
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // Options configure a Log.
@@ -22,7 +23,9 @@ type Options struct {
 	Previous Position
 	// ReplacesUnreadableManifest takes a manifest with read errors for lost, instead of returning ErrUnreadableManifest.
 	ReplacesUnreadableManifest bool
-	Logger                     *slog.Logger
+	// Now returns the wall-clock time. If it is nil, a released value may stay in the files without a deadline.
+	Now    func() time.Time
+	Logger *slog.Logger
 }
 
 // recovery is the state between OpenLog and Start.

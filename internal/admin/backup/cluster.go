@@ -7,4 +7,6 @@ import "pickett.example/maskstore/internal/admin/bulk"
 type Cluster struct {
 	*bulk.Cluster
 	Ledgers bulk.Ledgers
+	// ErasureLogPath is erasure.Eraser.LogPath.
+	ErasureLogPath string
 }

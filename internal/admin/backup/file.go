@@ -25,7 +25,8 @@ type Backup struct {
 	keylessTombstones   []bulk.Record
 	savedDeletions      keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
 	hasDamagedDeletions bool
-	hasLegacyHistory    bool // see bulk.ShowsLegacyHistory
+	hasLegacyHistory    bool          // see bulk.ShowsLegacyHistory
+	erasures            bulk.Erasures // the value of bulk.ErasuresKey
 	hasPhase            [phaseCount]bool
 }
 
@@ -71,6 +72,9 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 		b.hasLegacyHistory = b.hasLegacyHistory || bulk.ShowsLegacyHistory(record.Plaintext)
 		if source, path := bulk.ParseStateKey(record.Key); path == bulk.SourceStatePath {
 			b.sourceStates[source] = record
+		}
+		if record.Key == bulk.ErasuresKey { // the administrator's log makes up for a damaged list
+			b.erasures, _, _ = bulk.DecodeState[bulk.Erasures](record.Plaintext)
 		}
 		if record.Key == keylessDeletionsKey {
 			deletions, err := decodeKeylessDeletions(record.Plaintext, keyring)

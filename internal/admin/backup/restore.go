@@ -30,7 +30,7 @@ type RestoreOptions struct {
 type Difference struct {
 	Key string `json:"key"`
 	// Reason is the origin of the cluster's value: absent, edited, imported, restored, stale, unknown-history,
-	// other-person or undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
+	// other-person, erased or undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
 	Reason     string `json:"reason"`
 	Writer     string `json:"writer,omitempty"` // of the cluster's value
 	IsDeleted  bool   `json:"deleted,omitempty"`
@@ -190,7 +190,7 @@ func (d Difference) getOutcome() bulk.Outcome {
 	switch outcome := bulk.Outcome(d.Reason); {
 	case d.IsReplaced:
 		return bulk.OutcomeStored
-	case outcome == bulk.OutcomeIdentical || outcome == bulk.OutcomeImported:
+	case outcome == bulk.OutcomeIdentical || outcome == bulk.OutcomeImported || outcome == bulk.OutcomeErased:
 		return outcome
 	}
 	return bulk.OutcomeEdited

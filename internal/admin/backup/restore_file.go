@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -93,6 +94,7 @@ func (s *suspension) restoreRecords(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
+	c.ErasureLogPath = erasure.GetLogPath(s.Configuration)
 	counts, err := c.Restore(ctx, s.source, s.Options)
 	keepsValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson)
 	if err == nil || keepsValues || errors.Is(err, ErrUnappliedDeletions) {

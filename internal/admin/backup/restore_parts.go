@@ -91,7 +91,7 @@ func decodeReceipts(record records.Record) (stored receipts) {
 func (s *stateRestorer) readReceipts(ctx context.Context) (records.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.GetTimeout())
 	defer cancel()
-	return s.restorer.readIfDecryptable(ctx, receiptsKey)
+	return s.restorer.ReadIfDecryptable(ctx, receiptsKey)
 }
 
 // updateReceipts writes the receipts after change, unless that returns an error.

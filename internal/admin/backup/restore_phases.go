@@ -2,14 +2,12 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/records"
 )
 
 // The FHIR API takes an absent or empty list for a true one if its chart has a Patient. So a restore removes
@@ -63,7 +61,7 @@ func (s *stateRestorer) visitPhase(ctx context.Context, phase restorePhase, visi
 	isSelected := s.options.getSelector()
 	_, err := s.source.VisitRecords(func(record bulk.Record) error {
 		_, path := bulk.ParseStateKey(record.Key)
-		isExcluded := record.IsOmitted || path == bulk.SourceStatePath || record.Key == receiptsKey
+		isExcluded := record.IsOmitted || path == bulk.SourceStatePath || record.Key == receiptsKey || record.Key == bulk.ErasuresKey
 		if isExcluded || !isSelected(record.Key) || !s.options.Part.hasKey(record.Key) || getRestorePhase(record) != phase {
 			return ctx.Err()
 		}
@@ -95,12 +93,12 @@ func (c *Cluster) checkUnselectedLists(ctx context.Context, options bulk.Options
 }
 
 func (c *Cluster) checkChart(ctx context.Context, patientKey string, unselectedKeys []string) error {
-	patient, err := c.readIfDecryptable(ctx, patientKey)
+	patient, err := c.ReadIfDecryptable(ctx, patientKey)
 	if err != nil || chart.HasEntries(patient.Value) {
 		return err
 	}
 	for _, key := range unselectedKeys {
-		list, err := c.readIfDecryptable(ctx, key)
+		list, err := c.ReadIfDecryptable(ctx, key)
 		if err != nil {
 			return err
 		}
@@ -111,13 +109,4 @@ func (c *Cluster) checkChart(ctx context.Context, patientKey string, unselectedK
 		}
 	}
 	return nil
-}
-
-// readIfDecryptable returns only the version of a record that does not decrypt.
-func (c *Cluster) readIfDecryptable(ctx context.Context, key string) (records.Record, error) {
-	record, err := c.Records.Read(ctx, key)
-	if errors.Is(err, records.ErrUndecryptable) {
-		return record, nil
-	}
-	return record, bulk.DescribeRecordError(key, err)
 }

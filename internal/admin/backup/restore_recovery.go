@@ -93,14 +93,14 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts bulk.Counts, last
 	return nil
 }
 
-// HasValue reports whether some record of the cluster is not known to be deleted. Those of fleet publish do not count.
+// HasValue reports whether some record of the cluster is not known to be deleted. Those of fleet publish and the list of erasures do not count.
 func (c *Cluster) HasValue(ctx context.Context, timeout time.Duration) (bool, error) {
 	if c.ScanRecords == nil {
 		return false, errors.New("only the admin role may list records; use admin.toml")
 	}
 	errFound := errors.New("a record has a value")
 	err := c.ScanRecords(ctx, bulk.Options{Timeout: timeout, RequiresDecryption: true}, func(record envelope.Plaintext) error {
-		if envelope.IsHostKey(record.Key) {
+		if envelope.IsHostKey(record.Key) || record.Key == bulk.ErasuresKey {
 			return nil
 		}
 		return errFound

@@ -22,9 +22,10 @@ type stateRestorer struct {
 	scan      deletionScan
 	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
 	deletionsErr error
-	restoreID    restoreID    // zero without a part
-	wasAbsent    atomic.Bool  // the cluster lacked the record that was last compared
-	recordCount  atomic.Int64 // for readInterval
+	erasures     bulk.Erasures // those that the backup may predate
+	restoreID    restoreID     // zero without a part
+	wasAbsent    atomic.Bool   // the cluster lacked the record that was last compared
+	recordCount  atomic.Int64  // for readInterval
 }
 
 func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
@@ -38,6 +39,9 @@ func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *state
 
 // beginRestore must precede the first call of restoreRecord.
 func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
+	if err := s.prepareErasures(ctx); err != nil {
+		return err
+	}
 	if err := s.prepareDeletions(ctx); err != nil {
 		return err
 	}
@@ -79,6 +83,9 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record bulk.Record) (
 	if record.Key == keylessDeletionsKey { // storeKeylessDeletions has merged it.
 		return Difference{Key: record.Key, Reason: string(bulk.OutcomeIdentical)}, nil
 	}
+	if s.erasures.HasKey(record.Key) {
+		return Difference{Key: record.Key, Reason: string(bulk.OutcomeErased)}, nil
+	}
 	source, _ := bulk.ParseStateKey(record.Key)
 	overwrite := s.options.Overwrite
 	if overwrite && bulk.IsStateKey(record.Key) {
@@ -100,6 +107,9 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record bulk.Record) (
 
 // finishRestore follows the last record. A part gets a receipt only if nothing keeps the partitions suspended.
 func (s *stateRestorer) finishRestore(ctx context.Context, t *tally) error {
+	if err := s.checkErasures(ctx); err != nil {
+		return err
+	}
 	hasSkippedList, err := s.restorer.guard.FinishPart(ctx)
 	if err == nil && s.options.Part.Count > 0 {
 		err = cmp.Or(s.checkDeletions(ctx), t.checkKeptValues())
@@ -116,6 +126,9 @@ func (s *stateRestorer) finishRestore(ctx context.Context, t *tally) error {
 		return nil
 	}
 	if err := s.restorer.guard.FinishRestore(ctx, sum.HasSkippedList); err != nil {
+		return err
+	}
+	if err := s.repeatErasures(ctx); err != nil {
 		return err
 	}
 	return s.checkDeletions(ctx)

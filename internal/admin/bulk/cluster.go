@@ -4,10 +4,12 @@ package bulk
 
 import (
 	"context"
+	"errors"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -35,19 +37,24 @@ type Cluster struct {
 	ClusterID   string
 	// ScanRecords is visitRecords, or nil if the identity may not list records.
 	ScanRecords func(context.Context, Options, func(envelope.Plaintext) error) error
+	// Archives returns the client of the archives. It is nil in a cluster without servers.
+	Archives func() history.Client
 }
 
 // NewCluster takes ownership of one or more coordinators, which were opened with store and the certificate of identity.
 func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Identity, coordinators ...*coordinator.Coordinator) *Cluster {
 	var pool StorePool
+	var last *records.Store
 	for _, c := range coordinators {
-		pool = append(pool, records.NewStore(c, keyring))
+		last = records.NewStore(c, keyring)
+		pool = append(pool, last)
 	}
 	c := &Cluster{
 		Records:     pool,
 		Coordinator: coordinators[0],
 		Store:       store,
 		Keyring:     keyring,
+		Archives:    last.GetArchiveClient,
 		Identity:    identity,
 		ClusterID:   store.Map().ClusterID,
 	}
@@ -55,6 +62,15 @@ func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Id
 		c.ScanRecords = c.visitRecords
 	}
 	return c
+}
+
+// ReadIfDecryptable returns only the version of a record that does not decrypt.
+func (c *Cluster) ReadIfDecryptable(ctx context.Context, key string) (records.Record, error) {
+	record, err := c.Records.Read(ctx, key)
+	if errors.Is(err, records.ErrUndecryptable) {
+		return record, nil
+	}
+	return record, DescribeRecordError(key, err)
 }
 
 // Close sends the remaining background requests and closes the connections.

@@ -11,15 +11,17 @@ const (
 	OutcomeIdentical Outcome = "identical" // it needs no change
 	OutcomeEdited    Outcome = "edited"    // it keeps a client's edit or deletion, or a conflict
 	OutcomeImported  Outcome = "imported"  // it keeps an imported value that differs from the backup's
+	OutcomeErased    Outcome = "erased"    // it was erased after the backup began
 )
 
-// Counts are the numbers of records by Outcome. Skipped is the sum of the last three.
+// Counts are the numbers of records by Outcome. Skipped is the sum of those that follow it.
 type Counts struct {
 	Stored           int64 `json:"stored"`
 	Skipped          int64 `json:"skipped"`
 	SkippedIdentical int64 `json:"skippedIdentical"`
 	SkippedEdited    int64 `json:"skippedEdited"`
 	SkippedImported  int64 `json:"skippedImported"`
+	SkippedErased    int64 `json:"skippedErased,omitempty"`
 }
 
 // AddOutcome counts one record.
@@ -34,6 +36,8 @@ func (c *Counts) AddOutcome(outcome Outcome) {
 		c.SkippedEdited++
 	case OutcomeImported:
 		c.SkippedImported++
+	case OutcomeErased:
+		c.SkippedErased++
 	}
 	c.Skipped++
 }
@@ -45,6 +49,7 @@ func (c *Counts) AddCounts(other Counts) {
 	c.SkippedIdentical += other.SkippedIdentical
 	c.SkippedEdited += other.SkippedEdited
 	c.SkippedImported += other.SkippedImported
+	c.SkippedErased += other.SkippedErased
 }
 
 // DescribeInterruption adds the counts to err, unless that is nil.

@@ -7,7 +7,7 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// Ledgers is what export and restore need to know about import's own records. Package fhirimport implements it.
+// Ledgers is what export, restore and erase need to know about import's own records. Package fhirimport implements it.
 type Ledgers interface {
 	// WatchSources is called before an export reads its first record. The result is called after the last one. It
 	// lists the sources that had no import in between, so that their ledgers in the backup agree with its lists.
@@ -16,6 +16,15 @@ type Ledgers interface {
 	BeginRestore(ctx context.Context, restore Restore) (LedgerGuard, error)
 	// IsDamaged reports whether import can no longer read its own record with key.
 	IsDamaged(ctx context.Context, options Options, key string) (bool, error)
+	// EraseCharts removes the patients of erasures, which the cluster's list must already have, from import's own records.
+	// It stops the commands that may still write their lists, and calls prepare before it removes anything.
+	EraseCharts(ctx context.Context, options Options, erasures Erasures, prepare func(ErasedState) error) error
+}
+
+// ErasedState is what import's own records have about erased charts.
+type ErasedState struct {
+	ListKeys  []string // of the lists that an import has written, or may yet write
+	StateKeys []string // of import's own records whose current or earlier values may be about the charts
 }
 
 // Restore describes one restore to Ledgers.

@@ -96,6 +96,9 @@ func (s *bindingStage) checkConfirmations() error {
 	slices.SortFunc(s.confirmed, func(a, b verdict) int { return cmp.Compare(a.State.ChartID, b.State.ChartID) })
 	for _, confirmed := range s.confirmed {
 		key := chart.FormatPatientKey(confirmed.State.ChartID)
+		if s.erasures.HasPatient(confirmed.State.ChartID) {
+			return fmt.Errorf("%w: Patient/%s is erased; give the patient another chart", ErrConfirmation, confirmed.State.ChartID)
+		}
 		if s.blocked.hasChart(confirmed.State.ChartID) {
 			return fmt.Errorf("%w: %s stays blocked, because another patient of the source has a conflict about that "+
 				"chart, or the export precedes the confirmed name; resolve both patients together, with the newest export",

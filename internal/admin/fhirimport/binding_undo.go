@@ -99,6 +99,10 @@ func (s *bindingStage) checkReturns(ctx context.Context) error {
 		for _, request := range requests {
 			target := charts.Charts[request.ChartID]
 			id := identity.MemberID{Source: s.source.Name, Patient: request.Verdict.Patient}
+			if request.Operation == operationReturn && s.erasures.HasPatient(request.ChartID) {
+				return 0, fmt.Errorf("the run cannot be undone, because it has moved a patient out of Patient/%s, "+
+					"which is erased", request.ChartID)
+			}
 			if request.Operation == operationCheck && target.HasOnlyOthers(id) {
 				return 0, fmt.Errorf("the run cannot be undone, because it has removed entries from Patient/%s, to which "+
 					"only other patients are bound; if the source has not imported since the upgrade, do that first",

@@ -185,6 +185,14 @@ func (s *bindingStage) loadCases(
 func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, cases []*patientCase) error {
 	var tasks []bulk.Task
 	for _, current := range cases {
+		if s.isErasedCase(current) {
+			if current.stored.ClaimedChartID != "" { // its claim of another chart ends
+				if err := s.addVerdict(verdict{Patient: current.patient, Base: &identity.Binding{}}); err != nil {
+					return err
+				}
+			}
+			continue
+		}
 		if len(current.stored.Gaps)+len(current.stored.MarkedKeys) > 0 {
 			s.addShard(&s.gapShards, plan.GetPatientShard(current.patient))
 		}

@@ -131,9 +131,14 @@ func visitConflicts(ctx context.Context, s *bulk.StateStore, source string, visi
 	if err != nil {
 		return err
 	}
+	erasures, err := s.ReadErasures(ctx)
+	if err != nil {
+		return err
+	}
 	var mutex sync.Mutex // guards the calls of visit
 	return visitShards(ctx, s.Options, state.Shards, func(ctx context.Context, shard int) (int, error) {
 		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s, formatShardKey(source, shard))
+		removeErasedCharts(&stored, erasures)
 		conflicts := listBindingConflicts(source, stored.Bindings)
 		for _, key := range slices.Sorted(maps.Keys(stored.Ledgers)) {
 			conflicts = append(conflicts, stored.Ledgers[key].Conflicts...)

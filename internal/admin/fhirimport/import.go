@@ -46,12 +46,14 @@ type importRun struct {
 	shards            [plan.ShardCount]shardInfo
 	previousBaseURL   string // of the registeredSource
 	definesPatientIDs bool   // of the registeredSource
+	hasBegunWriting   bool   // updateSource has been called
 	needsFence        bool   // an earlier command may still write shards
 	listSize          *bulk.SizeEstimate
 	bar               *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
-	unfinishedSources []string // see findUnfinishedSources
+	unfinishedSources []string      // see findUnfinishedSources
+	erasures          bulk.Erasures // as beginCommand has read them
 	bindings          *bindingStage
 	unboundIDs        []string        // the source's IDs of the patients whose bindings the command ends
 	takenKeys         map[string]bool // has the key of every resolution, and is true for those of TakeSource

@@ -34,6 +34,9 @@ func (b *batch) markIncompleteLists(ctx context.Context) error {
 
 // writeMark sets or clears the mark of owner on the list with key, unless the record needs no change or is no list.
 func (r *importRun) writeMark(ctx context.Context, key, owner string, isIncomplete bool) error {
+	if r.erasures.HasChartKey(key) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.options.GetTimeout())
 	defer cancel()
 	changeMark := func(current records.Record) (envelope.Plaintext, error) {

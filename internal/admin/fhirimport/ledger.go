@@ -36,7 +36,9 @@ func (r *importRun) readShard(ctx context.Context, shard int) (ledgerShard, int,
 			return ledgerShard{}, 0, err
 		}
 	}
-	return bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, shard))
+	stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, shard))
+	removeErasedCharts(&stored, r.erasures)
+	return stored, encodedBytes, err
 }
 
 // ledgerVisitor receives the ledger of the list with key. Its calls never overlap.

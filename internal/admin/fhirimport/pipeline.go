@@ -66,6 +66,8 @@ func (r *importRun) mergeChanges(ctx context.Context) error {
 func (r *importRun) isInPass(list plan.List) bool {
 	isPatientList := chart.IsPatientKey(list.Key)
 	switch {
+	case r.erasures.HasChartKey(list.Key):
+		return false
 	case r.pass.isDeparture():
 		isVacated := !r.source.IsUndo || r.bindings.vacatedCharts[chart.ParsePatientID(list.Key)]
 		return isVacated && isPatientList == (r.pass == passDepartingPatients)

@@ -21,7 +21,7 @@ var (
 	// ErrPatientIDs means that an import would equate patient IDs that may belong to different people.
 	ErrPatientIDs = errors.New("equal patient IDs may belong to different people, so no record was written; pass --patient-map or --shared-patient-ids")
 	// ErrSuperseded means that a later import or undo of the same source has started.
-	ErrSuperseded = errors.New("another import or undo of this source has started; wait until it ends")
+	ErrSuperseded = errors.New("another import or undo of this source has started, or an erasure; wait until it ends")
 )
 
 // registry lists the sources in the order of their first imports.
@@ -165,9 +165,12 @@ func (c *Cluster) ReadCommandStart(ctx context.Context, options bulk.Options, so
 
 // beginCommand supersedes the source's earlier commands, unless check fails. Only r.state keeps what check changes.
 func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) error) error {
-	var refusal error
+	var refusal, err error
+	if r.erasures, err = r.store.ReadErasures(ctx); err != nil {
+		return err
+	}
 	key := formatSourceKey(r.source.Name)
-	err := r.store.UpdateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
+	err = r.store.UpdateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
 		if r.state, _, err = bulk.DecodeState[sourceState](current.Plaintext); err != nil {
 			return next, err
 		}
@@ -193,7 +196,9 @@ func (r *importRun) updateSource(ctx context.Context, change func(*sourceState) 
 	if r.options.IsDryRun {
 		return change(&r.state)
 	}
-	return bulk.UpdateState(ctx, r.store, formatSourceKey(r.source.Name), func(state *sourceState) error {
+	isFirstWrite := !r.hasBegunWriting
+	r.hasBegunWriting = true
+	err := bulk.UpdateState(ctx, r.store, formatSourceKey(r.source.Name), func(state *sourceState) error {
 		if state.RunID != r.state.RunID {
 			return ErrSuperseded
 		}
@@ -203,6 +208,10 @@ func (r *importRun) updateSource(ctx context.Context, change func(*sourceState) 
 		r.state = *state
 		return err
 	})
+	if err != nil || !isFirstWrite {
+		return err
+	}
+	return r.checkErasures(ctx)
 }
 
 // finishCommand applies change to the source's state, and reports the problems that remain.

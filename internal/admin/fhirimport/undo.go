@@ -56,7 +56,7 @@ func (c *Cluster) Undo(
 	isRepeated := false
 	err = r.beginCommand(ctx, func(state *sourceState) error {
 		isRepeated = state.isUndone(number)
-		return markUndone(state)
+		return cmp.Or(r.checkUnfinishedErasures(), markUndone(state))
 	})
 	if err != nil {
 		return r.result, err

@@ -38,8 +38,8 @@ type undoPart struct {
 
 func getUndoSlot(runNumber int64) int { return int(runNumber % maxRunCount) }
 
-func (r *importRun) formatPartKey(slot, shard, part int) string {
-	return fmt.Sprintf("%s%s/undo/%d/%d/%d", bulk.StatePrefix, r.source.Name, slot, shard, part)
+func formatPartKey(source string, slot, shard, part int) string {
+	return fmt.Sprintf("%s%s/undo/%d/%d/%d", bulk.StatePrefix, source, slot, shard, part)
 }
 
 // appendSteps writes parts beyond the end of the run's log. They belong to it once the caller has stored logs.
@@ -59,7 +59,7 @@ func (r *importRun) appendSteps(ctx context.Context, shard int, logs *undoLogs, 
 	for encoded.Len() > 0 {
 		part := undoPart{RunID: r.state.RunID, RunNumber: r.source.RunNumber, Chunk: encoded.Next(maxChunkBytes)}
 		part.IsLast = encoded.Len() == 0
-		if err := r.writePart(ctx, r.formatPartKey(slot, shard, log.PartCount), &part); err != nil {
+		if err := r.writePart(ctx, formatPartKey(r.source.Name, slot, shard, log.PartCount), &part); err != nil {
 			return err
 		}
 		log.PartCount++
@@ -94,7 +94,7 @@ func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (ma
 			continue
 		}
 		for index := range logs[slot].PartCount {
-			key := r.formatPartKey(slot, shard, index)
+			key := formatPartKey(r.source.Name, slot, shard, index)
 			part, _, err := bulk.ReadState[undoPart](ctx, r.store, key)
 			if err == nil && part.RunNumber != run.Number {
 				err = fmt.Errorf(
@@ -109,6 +109,7 @@ func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (ma
 			if err == nil && part.IsLast {
 				appended, err = ledger.ReadSteps(&encoded, part.format)
 				err = bulk.DescribeRecordError(key, err)
+				encoded.Reset() // an interrupted erasure leaves bytes after the steps
 			}
 			if err != nil {
 				return nil, 0, err
@@ -118,7 +119,9 @@ func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (ma
 	}
 	stepsByKey := map[string][]merge.Step{}
 	for _, step := range slices.Backward(steps) {
-		stepsByKey[step.Key] = append(stepsByKey[step.Key], step)
+		if !r.erasures.HasChartKey(step.Key) {
+			stepsByKey[step.Key] = append(stepsByKey[step.Key], step)
+		}
 	}
 	return stepsByKey, totalBytes, nil
 }
@@ -149,7 +152,7 @@ func (r *importRun) deleteExpiredParts(ctx context.Context) error {
 				log := &state.UndoLogs[slot]
 				log.PartCount = countNeededParts(*log)
 				for ; log.StoredCount > log.PartCount; log.StoredCount-- {
-					if err := r.writePart(ctx, r.formatPartKey(slot, shard, log.StoredCount-1), nil); err != nil {
+					if err := r.writePart(ctx, formatPartKey(r.source.Name, slot, shard, log.StoredCount-1), nil); err != nil {
 						return err
 					}
 				}

@@ -102,6 +102,11 @@ func (s State) ListHeldCharts() []string { return addChart(s.FormerChartIDs, s.C
 // ListCharts returns ListHeldCharts and the claimed chart's ID.
 func (s State) ListCharts() []string { return addChart(s.ListHeldCharts(), s.ClaimedChartID) }
 
+// BelongsToCharts reports whether the patient is bound to a chart for which isSelected is true, or only claims one.
+func (s State) BelongsToCharts(isSelected func(chartID string) bool) bool {
+	return isSelected(s.ChartID) || (len(s.ListHeldCharts()) == 0 && isSelected(s.ClaimedChartID))
+}
+
 // addChart returns chartIDs with chartID, unless chartID is empty.
 func addChart(chartIDs []string, chartID string) []string {
 	if chartID == "" || slices.Contains(chartIDs, chartID) {

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/gob"
 	"io"
+	"slices"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
@@ -68,6 +70,19 @@ func ReadSteps(input io.Reader, format byte) ([]merge.Step, error) {
 		decoded[index].PredatesBindings = format < BindingsFormat
 	}
 	return decoded, err
+}
+
+// RemoveSteps is ReadSteps and WriteSteps without the steps for which isRemoved is true. The others keep their format.
+func RemoveSteps(input io.Reader, isRemoved func(merge.Step) bool) (remaining []byte, isChanged bool, err error) {
+	var steps []step
+	if err := gob.NewDecoder(input).Decode(&steps); err != nil {
+		return nil, false, err
+	}
+	stepCount := len(steps)
+	steps = slices.DeleteFunc(steps, func(stored step) bool { return isRemoved(decodeStep(stored)) })
+	var output bytes.Buffer
+	err = gob.NewEncoder(&output).Encode(steps)
+	return output.Bytes(), len(steps) < stepCount, err
 }
 
 // EncodeList returns the stored form of a list's ledger.

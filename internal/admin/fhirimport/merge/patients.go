@@ -85,7 +85,15 @@ func (l Ledger) ListPatientRows(key string, hasSharedIDs bool) (rows []identity.
 
 // FindReturningPatient returns the patient whose entry the undo of the step puts back, or 0.
 func (s Step) FindReturningPatient() fhir.SourcePatient {
-	if s.Row == nil || s.Base.IsZero() || !s.NextBase.IsZero() {
+	if s.Base.IsZero() || !s.NextBase.IsZero() {
+		return 0
+	}
+	return s.FindPatient()
+}
+
+// FindPatient returns the patient that the step's resource had before the step, or 0.
+func (s Step) FindPatient() fhir.SourcePatient {
+	if s.Row == nil {
 		return 0
 	}
 	return s.Row.resolvePatient(s.Key)

@@ -1,0 +1,312 @@
+// Package erasure destroys records and charts: their values, their history, and what import knows about them.
+// docs/erasure.md describes it, and journal/erasure.md has the reasons.
+//
+// An erasure is first listed, in the administrator's log and in the cluster. From then on no import or restore writes
+// its records. Every later step can be repeated.
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+const (
+	// archiveBatchSize is the number of records in one request to the archives, which each compact their files for it.
+	archiveBatchSize = 256
+	archiveTimeout   = 10 * time.Minute
+)
+
+// ErrNeedsAdministrator means that a command of this package was started without the administrator's configuration.
+var ErrNeedsAdministrator = errors.New("only the administrator can erase records; use admin.toml")
+
+// Eraser erases the records of one cluster.
+type Eraser struct {
+	*bulk.Cluster
+	Ledgers bulk.Ledgers
+	LogPath string // see GetLogPath; may be empty except for Erase
+	Options bulk.Options
+}
+
+// Request names what to erase.
+type Request struct {
+	Keys       []string
+	PatientIDs []string // each stands for every key that begins with Patient/ID/
+}
+
+// Result describes an erasure.
+type Result struct {
+	// Keys are those of the records that have, or have had, a value.
+	Keys         []string `json:"keys"`
+	ArchiveCount int      `json:"archives"`
+}
+
+// Validate refuses a request that can name no record, or whose erasure would make a known patient's list read as empty.
+func (r Request) Validate() error {
+	if len(r.Keys)+len(r.PatientIDs) == 0 {
+		return errors.New("nothing to erase, expected --key or --patient")
+	}
+	for _, patientID := range r.PatientIDs {
+		if _, err := chart.ListKeys(patientID); err != nil {
+			return err
+		}
+	}
+	for _, key := range r.Keys {
+		if err := records.ValidateWritableKey(key); err != nil {
+			return err
+		}
+		patientID := chart.ParsePatientID(key)
+		if resourceType, isInChart := strings.CutPrefix(key, chart.FormatKey(patientID, "")); isInChart && fhir.IsValidType(resourceType) {
+			return fmt.Errorf("%q is a list of a chart, and would read as empty for a patient who still has such resources; "+
+				"erase the whole chart with --patient %s", key, patientID)
+		}
+	}
+	return nil
+}
+
+func (r Request) convertToErasures(times bulk.Erasure) bulk.Erasures {
+	erasures := bulk.Erasures{Keys: map[string]bulk.Erasure{}, Patients: map[string]bulk.Erasure{}}
+	for _, key := range r.Keys {
+		erasures.Keys[key] = times
+	}
+	for _, patientID := range r.PatientIDs {
+		erasures.Patients[patientID] = times
+	}
+	return erasures
+}
+
+func (e *Eraser) newStore() *bulk.StateStore {
+	return &bulk.StateStore{Cluster: e.Cluster, Options: e.Options}
+}
+
+// FindKeys returns the sorted keys of the records that Erase would erase. It reads every record if request has a patient.
+func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	if e.ScanRecords == nil || e.LogPath == "" {
+		return nil, ErrNeedsAdministrator
+	}
+	var mutex sync.Mutex
+	isFound := map[string]bool{}
+	addKey := func(key string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isFound[key] = true
+	}
+	candidates := slices.Clone(request.Keys) // The scan omits a record that does not decrypt.
+	for _, patientID := range request.PatientIDs {
+		keys, _ := chart.ListKeys(patientID) // Validate has checked it.
+		candidates = append(candidates, keys...)
+	}
+	err := e.visitRecords(ctx, candidates, func(_ context.Context, key string, current records.Record) error {
+		if !current.Version.IsZero() {
+			addKey(key)
+		}
+		return nil
+	})
+	if erasures, options := request.convertToErasures(bulk.Erasure{}), e.Options; err == nil && len(request.PatientIDs) > 0 {
+		options.IncludesTombstones = true // Archives have the values that those have replaced.
+		err = e.ScanRecords(ctx, options, func(record envelope.Plaintext) error {
+			if erasures.HasKey(record.Key) {
+				addKey(record.Key)
+			}
+			return nil
+		})
+	}
+	return slices.Sorted(maps.Keys(isFound)), err
+}
+
+// visitRecords calls visit, concurrently, with the record of each key. One that does not decrypt has only its version.
+func (e *Eraser) visitRecords(
+	ctx context.Context, keys []string, visit func(ctx context.Context, key string, current records.Record) error,
+) error {
+	var estimate bulk.SizeEstimate
+	return bulk.RunTasks(ctx, e.Options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
+		for index := 0; err == nil && index < len(keys); index++ {
+			key := keys[index]
+			err = submit(bulk.Task{ValueBytes: estimate.GetBytes(), Run: func(ctx context.Context) error {
+				current, err := e.ReadIfDecryptable(ctx, key)
+				estimate.AddSample(len(current.Value))
+				if err != nil {
+					return err
+				}
+				return bulk.DescribeRecordError(key, visit(ctx, key, current))
+			}})
+		}
+		return err
+	})
+}
+
+// Erase destroys what request names. After an error, call it again.
+func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err error) {
+	if err := request.Validate(); err != nil {
+		return result, err
+	}
+	if e.ScanRecords == nil || e.LogPath == "" {
+		return result, ErrNeedsAdministrator
+	}
+	log, unlock, err := e.lockLog(ctx)
+	defer unlock()
+	if err != nil {
+		return result, err
+	}
+	listed, err := e.newStore().ReadErasures(ctx)
+	if err != nil {
+		return result, err
+	}
+	log.Erasures = log.Erasures.Merge(listed)
+	times := bulk.Erasure{StartedAt: getTimeAfter(log.Erasures)}
+	erasures := request.convertToErasures(times)
+	if err := e.addErasures(ctx, &log, erasures); err != nil {
+		return result, err
+	}
+	if result.Keys, err = e.FindKeys(ctx, request); err != nil {
+		return result, err
+	}
+	deleteRecords := func(listKeys []string) error {
+		return e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.Keys, listKeys))
+	}
+	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords); err != nil {
+		return result, err
+	}
+	times.FinishedAt = max(time.Now().UnixMicro(), times.StartedAt)
+	// The cluster's list comes first, so that the status is unfinished until import and restore know better.
+	finished := request.convertToErasures(times)
+	if _, err := e.newStore().MergeErasures(ctx, finished); err != nil {
+		return result, err
+	}
+	return result, e.addErasures(ctx, &log, finished)
+}
+
+// getTimeAfter returns the current time, or a later one if the clock is behind one of erasures.
+func getTimeAfter(erasures bulk.Erasures) int64 {
+	now := time.Now().UnixMicro()
+	for _, targets := range []map[string]bulk.Erasure{erasures.Keys, erasures.Patients} {
+		for _, erasure := range targets {
+			now = max(now, erasure.FinishedAt+1)
+		}
+	}
+	return now
+}
+
+// addErasures adds erasures to the log, and then the whole log to the cluster's list.
+func (e *Eraser) addErasures(ctx context.Context, log *erasureLog, erasures bulk.Erasures) error {
+	log.Erasures = log.Erasures.Merge(erasures)
+	if err := e.saveLog(*log); err != nil {
+		return err
+	}
+	_, err := e.newStore().MergeErasures(ctx, log.Erasures)
+	return err
+}
+
+// destroyData calls deleteRecords with the lists that import's ledgers have of the charts of erasures.
+// It then removes those charts from import's own records, and the earlier values of all from the archives.
+func (e *Eraser) destroyData(
+	ctx context.Context, log *erasureLog, erasures bulk.Erasures, deleteRecords func(listKeys []string) error,
+) (archiveCount int, err error) {
+	prepare := func(state bulk.ErasedState) error {
+		if err := e.addPendingKeys(log, state.StateKeys); err != nil {
+			return err
+		}
+		return deleteRecords(state.ListKeys)
+	}
+	if len(erasures.Patients) == 0 {
+		err = prepare(bulk.ErasedState{})
+	} else {
+		err = e.Ledgers.EraseCharts(ctx, e.Options, erasures, prepare)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if archiveCount, err = e.eraseArchivedValues(ctx, log); err != nil {
+		return 0, fmt.Errorf("the records are deleted, but an archive may keep their earlier values: %w", err)
+	}
+	log.PendingKeys = nil
+	return archiveCount, e.saveLog(*log)
+}
+
+// addPendingKeys precedes the writes of keys, after which a repetition could no longer find them.
+func (e *Eraser) addPendingKeys(log *erasureLog, keys []string) error {
+	log.PendingKeys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(log.PendingKeys, keys))))
+	return e.saveLog(*log)
+}
+
+// writeTombstones deletes the Patient lists first, because the FHIR API takes a known patient's absent list for an empty one.
+func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []string) error {
+	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	if err := e.addPendingKeys(log, keys); err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	deleteRecord := func(ctx context.Context, key string, current records.Record) error {
+		version, err := e.writeTombstone(ctx, key, current.Version)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
+			log.Tombstones[key] = version
+		}
+		return err
+	}
+	otherKeys := slices.DeleteFunc(slices.Clone(keys), chart.IsPatientKey)
+	patientKeys := slices.DeleteFunc(keys, func(key string) bool { return !chart.IsPatientKey(key) })
+	err := e.visitRecords(ctx, patientKeys, deleteRecord)
+	if err == nil {
+		err = e.visitRecords(ctx, otherKeys, deleteRecord)
+	}
+	return cmp.Or(err, e.saveLog(*log))
+}
+
+// writeTombstone also replaces a tombstone, so that no interrupted write can take effect later.
+// Unlike a client's deletion, it keeps nothing of the provenance.
+func (e *Eraser) writeTombstone(ctx context.Context, key string, base wire.Version) (wire.Version, error) {
+	for {
+		version, err := e.Records.Replace(ctx, base, envelope.Plaintext{Key: key, Writer: e.Identity.ID, Deleted: true})
+		if !errors.Is(err, records.ErrConflict) {
+			return version, err
+		}
+		current, err := e.ReadIfDecryptable(ctx, key)
+		if err != nil {
+			return wire.Version{}, err
+		}
+		base = current.Version
+	}
+}
+
+// eraseArchivedValues has the archives destroy the earlier values of log.PendingKeys.
+func (e *Eraser) eraseArchivedValues(ctx context.Context, log *erasureLog) (archiveCount int, err error) {
+	if e.Archives == nil {
+		return 0, nil
+	}
+	var mutex sync.Mutex
+	var erasures []history.Erasure
+	err = e.visitRecords(ctx, log.PendingKeys, func(_ context.Context, key string, current records.Record) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		below := cmp.Or(log.Tombstones[key], current.Version)
+		erasures = append(erasures, history.Erasure{Record: e.Keyring.GetRecordID(key), Below: below})
+		return nil
+	})
+	for batch := range slices.Chunk(erasures, archiveBatchSize) {
+		if err == nil {
+			batchCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
+			archiveCount, err = e.Archives().Erase(batchCtx, batch)
+			cancel()
+		}
+	}
+	return archiveCount, err
+}

@@ -1,0 +1,91 @@
+package erasure
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	logName           = "erasures.json"
+	logFormat         = 1
+	lockRetryInterval = 100 * time.Millisecond
+)
+
+// GetLogPath returns the path of the administrator's log of erasures, or "" if configuration is not admin.toml.
+func GetLogPath(configuration config.Client) string {
+	if configuration.Admin == nil {
+		return ""
+	}
+	return filepath.Join(filepath.Dir(configuration.Admin.AuthorityKeyFile), logName)
+}
+
+// erasureLog is the content of the log. Unlike the cluster's list, it survives the loss of the servers' disks.
+type erasureLog struct {
+	Format   int           `json:"format"`
+	Erasures bulk.Erasures `json:"erasures"`
+	// Tombstones has the version that erased each key, in the cluster with ClusterID.
+	ClusterID  string                  `json:"clusterId"`
+	Tombstones map[string]wire.Version `json:"tombstones,omitempty"`
+	// PendingKeys are the records whose earlier values the archives have yet to destroy.
+	PendingKeys []string `json:"pendingKeys,omitempty"`
+}
+
+// loadLog returns an empty log if there is none. It keeps only the erasures of another cluster's log.
+func (e *Eraser) loadLog() (erasureLog, error) {
+	log := erasureLog{Format: logFormat}
+	encoded, err := os.ReadFile(e.LogPath)
+	if err == nil {
+		err = json.Unmarshal(encoded, &log)
+	}
+	if err == nil && log.Format != logFormat {
+		err = fmt.Errorf("the format is %d, expected %d", log.Format, logFormat)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return log, fmt.Errorf("read the log of erasures %s: %w", e.LogPath, err)
+	}
+	if log.ClusterID != e.ClusterID {
+		log = erasureLog{Format: logFormat, Erasures: log.Erasures, ClusterID: e.ClusterID}
+	}
+	if log.Tombstones == nil {
+		log.Tombstones = map[string]wire.Version{}
+	}
+	return log, nil
+}
+
+func (e *Eraser) saveLog(log erasureLog) error {
+	if e.LogPath == "" {
+		return nil
+	}
+	encoded, err := json.Marshal(log)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(e.LogPath, encoded, 0o600)
+}
+
+// lockLog waits until no other command of this administrator erases, and then loads the log.
+func (e *Eraser) lockLog(ctx context.Context) (log erasureLog, unlock func(), err error) {
+	unlock = func() {}
+	if e.LogPath != "" {
+		lock := flock.New(e.LogPath + ".lock")
+		if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
+			return log, unlock, err
+		}
+		unlock = func() { _ = lock.Close() } // the lock also ends with the process
+	}
+	log, err = e.loadLog()
+	return log, unlock, err
+}

@@ -1,0 +1,187 @@
+package fhirimport
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file removes erased charts from import's own records. erased_charts.go keeps later commands away from them.
+
+// chartEraser is one call of EraseCharts.
+type chartEraser struct {
+	store    *bulk.StateStore
+	erasures bulk.Erasures
+
+	mutex     sync.Mutex // guards the following
+	listKeys  map[string]bool
+	stateKeys map[string]bool
+}
+
+// sourceEraser is the part of a chartEraser for one source.
+type sourceEraser struct {
+	*chartEraser
+	name  string
+	state sourceState
+
+	shards plan.ShardSet // those that have something to remove
+	// formerCharts has the IDs of the other charts that had the entries of an erased chart's patient before a move.
+	formerCharts map[fhir.SourcePatient][]string
+}
+
+// EraseCharts implements bulk.Ledgers.
+func (c *Cluster) EraseCharts(
+	ctx context.Context, options bulk.Options, erasures bulk.Erasures, prepare func(bulk.ErasedState) error,
+) error {
+	e := &chartEraser{
+		store: &bulk.StateStore{Cluster: c.Cluster, Options: options}, erasures: erasures,
+		listKeys: map[string]bool{}, stateKeys: map[string]bool{},
+	}
+	registered, err := readSources(ctx, e.store, "")
+	if err != nil {
+		return err
+	}
+	var sources []*sourceEraser
+	for _, source := range registered {
+		s := &sourceEraser{chartEraser: e, name: source.Name, formerCharts: map[fhir.SourcePatient][]string{}}
+		for _, step := range []func(context.Context) error{s.fenceCommand, s.findShards, s.findUndoLogs} {
+			if err := step(ctx); err != nil {
+				return err
+			}
+		}
+		sources = append(sources, s)
+	}
+	chartShards, err := e.findChartShards(ctx, slices.ContainsFunc(sources, func(s *sourceEraser) bool { return s.state.IsUnfinished }))
+	if err == nil {
+		err = prepare(bulk.ErasedState{ListKeys: slices.Sorted(maps.Keys(e.listKeys)), StateKeys: slices.Sorted(maps.Keys(e.stateKeys))})
+	}
+	// The bindings come last, because a repetition finds the former charts only there.
+	for _, s := range sources {
+		for _, eraseShard := range []func(context.Context, int) (int, error){s.eraseUndoLogs, s.eraseShard} {
+			if err == nil {
+				err = visitShards(ctx, options, s.shards, eraseShard)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return visitShards(ctx, options, chartShards, func(ctx context.Context, shard int) (int, error) {
+		return 0, rewriteState(ctx, e.store, formatChartShardKey(shard), func(charts *chartShard) error {
+			maps.DeleteFunc(charts.Charts, func(chartID string, _ identity.Chart) bool { return erasures.HasPatient(chartID) })
+			return nil
+		})
+	})
+}
+
+// rewriteValue is StateStore.UpdateRecord for a write that does not count as an import,
+// so that a newer backup still replaces a restored record.
+func rewriteValue(ctx context.Context, store *bulk.StateStore, key string, change func(records.Record) ([]byte, error)) error {
+	return store.UpdateRecord(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		value, err := change(current)
+		next := provenance.Rebind(current.Plaintext, current.Version, current.IsFirstFormat, value, current.Version.NextSlot())
+		if current.Version.IsZero() {
+			oldest := provenance.Provenance{Origin: provenance.Origin{BackupTime: bulk.PlaceholderBackupTime}}
+			next = oldest.AttachToSuccessor(envelope.Plaintext{Value: value}, current.Version)
+		}
+		next.Deleted = false
+		return next, err
+	})
+}
+
+// rewriteState is bulk.UpdateState with rewriteValue.
+func rewriteState[T any, P bulk.StoredState[T]](ctx context.Context, store *bulk.StateStore, key string, change func(*T) error) error {
+	return rewriteValue(ctx, store, key, func(current records.Record) ([]byte, error) {
+		state, _, err := bulk.DecodeState[T, P](current.Plaintext)
+		if err == nil {
+			err = change(&state)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return bulk.EncodeState(P(&state))
+	})
+}
+
+// fenceCommand supersedes the source's command if that has begun to write. Any other
+// command reads the cluster's list of erasures before it does; see importRun.checkErasures.
+func (s *sourceEraser) fenceCommand(ctx context.Context) error {
+	err := rewriteState(ctx, s.store, formatSourceKey(s.name), func(state *sourceState) error {
+		if s.state = *state; !state.IsUnfinished {
+			return bulk.ErrUnchanged
+		}
+		state.RunID++
+		s.state = *state
+		return nil
+	})
+	if err != nil || !s.state.IsUnfinished {
+		return err
+	}
+	return visitShards(ctx, s.store.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
+		return 0, rewriteState(ctx, s.store, formatShardKey(s.name, shard), func(stored *ledgerShard) error {
+			stored.RunID = max(stored.RunID, s.state.RunID)
+			return nil
+		})
+	})
+}
+
+// findShards finds the ledgers and the bindings of the erased charts.
+func (s *sourceEraser) findShards(ctx context.Context) error {
+	return visitShards(ctx, s.store.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
+		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.name, shard))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for key := range stored.Ledgers {
+			if s.erasures.HasChartKey(key) {
+				s.listKeys[key] = true
+				s.shards.AddShard(shard)
+			}
+		}
+		for patient, binding := range stored.Bindings {
+			if !binding.BelongsToCharts(s.erasures.HasPatient) {
+				continue
+			}
+			s.shards.AddShard(shard)
+			s.formerCharts[patient] = binding.ListHeldCharts()
+			for _, revision := range binding.History {
+				s.formerCharts[patient] = append(s.formerCharts[patient], revision.Previous.ListHeldCharts()...)
+			}
+		}
+		return encodedBytes, err
+	})
+}
+
+func (s *sourceEraser) eraseShard(ctx context.Context, shard int) (int, error) {
+	return 0, rewriteState(ctx, s.store, formatShardKey(s.name, shard), func(stored *ledgerShard) error {
+		removeErasedCharts(stored, s.erasures)
+		return nil
+	})
+}
+
+// findChartShards returns the shards that have an erased chart. With mayBeInFlight, a superseded command may yet add one.
+func (e *chartEraser) findChartShards(ctx context.Context, mayBeInFlight bool) (shards plan.ShardSet, err error) {
+	var candidates plan.ShardSet
+	for chartID := range e.erasures.Patients {
+		candidates.AddShard(plan.GetShard(chartID))
+	}
+	err = visitShards(ctx, e.store.Options, candidates, func(ctx context.Context, shard int) (int, error) {
+		stored, encodedBytes, err := bulk.ReadState[chartShard](ctx, e.store, formatChartShardKey(shard))
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if mayBeInFlight || slices.ContainsFunc(slices.Collect(maps.Keys(stored.Charts)), e.erasures.HasPatient) {
+			shards.AddShard(shard)
+			e.stateKeys[formatChartShardKey(shard)] = true
+		}
+		return encodedBytes, err
+	})
+	return shards, err
+}

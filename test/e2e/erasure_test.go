@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore"
+)
+
+func TestErasureThroughEveryInterface(t *testing.T) {
+	f := startHistoryCluster(t, 10)
+	cli, admin := commandLine{t, f.cluster.ClientConfigPath()}, commandLine{t, f.cluster.AdminConfigPath()}
+	const listKey, shardPrefix = "Patient/42/AllergyIntolerance", "maskstore/import/north/"
+	exportPath, backupPath := filepath.Join(t.TempDir(), "export.ndjson"), filepath.Join(t.TempDir(), "backup")
+	requireNoError(t, os.WriteFile(exportPath, []byte(`{"resourceType":"Patient","id":"42"}
+{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/42"},"code":{"text":"peanut"}}
+{"resourceType":"AllergyIntolerance","id":"b","patient":{"reference":"Patient/421"},"code":{"text":"latex"}}`), 0o600))
+	cli.requireExit(0, "import", "--source", "north", exportPath)
+	for _, key := range []string{"Patient/42/note", "Patient/42/deleted", "letter"} {
+		cli.putValue(key, "first")
+	}
+	cli.requireExit(0, "delete", "Patient/42/deleted")
+	first, err := f.client.Get(t.Context(), listKey)
+	requireNoError(t, err)
+	admin.requireExit(0, "export", backupPath)
+	_, err = f.client.GetVersion(t.Context(), listKey, first.Version)
+	requireNoError(t, err)
+
+	request := []string{"erase", "--patient", "42", "--key", "letter"}
+	requireSubstrings(t, admin.requireExit(2, "erase", "--key", listKey, "--yes").stderr, "--patient 42")
+	requireSubstrings(t, cli.requireExit(1, append(request, "--yes")...).stderr, "admin.toml")
+	requireSubstrings(t, admin.requireExit(2, request...).stdout, `would erase "Patient/42/deleted"`)
+	cli.requireValue("letter", "first")
+	requireNoError(t, f.cluster.RepairAgents[1].Stop())
+	requireSubstrings(t, admin.run(nil, append(request, "--yes")...).stderr, "an archive may keep")
+	requireSubstrings(t, admin.requireExit(1, "erase", "status").stdout, "unfinished")
+	requireNoError(t, f.cluster.Start(t.Context()))
+	requireSubstrings(t, admin.requireExit(0, append(request, "--yes")...).stdout, "erased 5 records, and their history in 2 archives")
+	requireSubstrings(t, admin.requireExit(0, "erase", "status").stdout, `patient  "42"`, `"letter"`)
+
+	cli.requireExit(0, "import", "--source", "north", exportPath)
+	requireSubstrings(t, cli.requireExit(1, "restore", "--prefix", shardPrefix, "--overwrite", backupPath).stderr, "admin.toml")
+	requireSubstrings(t, admin.requireExit(0, "restore", "--overwrite", backupPath).stdout, "5 stay erased")
+	if _, err := f.client.GetVersion(t.Context(), listKey, first.Version); !errors.Is(err, maskstore.ErrVersionNotKept) {
+		t.Errorf("GetVersion: error = %v, expected ErrVersionNotKept", err)
+	}
+	for _, key := range []string{listKey, "Patient/42/Patient", "Patient/42/note", "Patient/42/deleted", "letter"} {
+		cli.requireExit(3, "get", key)
+		for _, entry := range f.readWholeHistory(key).Entries {
+			if entry.Content == maskstore.ContentValue {
+				t.Errorf("the history of %s has %+v, expected no value", key, entry)
+			}
+		}
+	}
+	if other, err := f.client.Get(t.Context(), "Patient/421/AllergyIntolerance"); err != nil || !strings.Contains(string(other.Value), "latex") {
+		t.Errorf("the other patient has %s, error %v; expected latex", other.Value, err)
+	}
+}
