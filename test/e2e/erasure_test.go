@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -37,7 +38,8 @@ func TestErasureThroughEveryInterface(t *testing.T) {
 	requireNoError(t, f.cluster.RepairAgents[1].Stop())
 	requireSubstrings(t, admin.run(nil, append(request, "--yes")...).stderr, "an archive may keep")
 	requireSubstrings(t, admin.requireExit(1, "erase", "status").stdout, "unfinished")
-	requireNoError(t, f.cluster.Start(t.Context()))
+	requireNoError(t, f.cluster.RepairAgents[1].Start())
+	waitUntilMonitorStatus(t, f.cluster.RepairAgents[1], "/readyz", http.StatusOK)
 	requireSubstrings(t, admin.requireExit(0, append(request, "--yes")...).stdout, "erased 5 records, and their history in 2 archives")
 	requireSubstrings(t, admin.requireExit(0, "erase", "status").stdout, `patient  "42"`, `"letter"`)
 
