@@ -22,7 +22,7 @@ func (s *stateRestorer) newEraser() *erasure.Eraser {
 // selectsState reports whether o may select one of import's own records.
 func (o RestoreOptions) selectsState() bool {
 	overlapsState := func(prefix string) bool {
-		return bulk.IsStateKey(prefix) || strings.HasPrefix(bulk.StatePrefix, prefix)
+		return bulk.IsStateKey(prefix) || strings.HasPrefix(bulk.StatePrefix, prefix) //nolint:gocritic // the shorter prefix selects it
 	}
 	return !o.hasSelection() || slices.ContainsFunc(o.Keys, bulk.IsStateKey) || slices.ContainsFunc(o.Prefixes, overlapsState)
 }
