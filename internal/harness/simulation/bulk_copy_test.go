@@ -142,6 +142,27 @@ func TestLyingSourcesForceNoReadsInARefill(t *testing.T) {
 	}
 }
 
+func TestTargetsThatAcknowledgeNoBatchGetFewCopiesAndDelayNoOther(t *testing.T) {
+	s := newBulkScript(t)
+	s.installRecords(bulkRecordCount, s.servers[:10])
+	wastedCount := 0
+	s.addRule(dropMessage, func(m message) bool {
+		isForLiar := m.request.Kind == wire.KindInstallBatch && slices.Contains(s.liars, m.server)
+		if isForLiar {
+			wastedCount += len(m.request.Batch.Copies)
+		}
+		return isForLiar
+	})
+	startedAt := s.now
+	wipeDisks(s.liars[0], s.liars[1], s.target)
+	s.startDefaultAgent()
+	s.waitUntil("the target is active", s.isServing(s.target))
+	duration := s.now - startedAt
+	s.require(duration < scan.CatchUpDelay+time.Second, "the refill took %v, expected little more than %v", duration, scan.CatchUpDelay)
+	s.runFor(observationTime)
+	s.require(wastedCount > 0 && wastedCount < bulkRecordCount/4, "the liars got %d copies in %v", wastedCount, observationTime)
+}
+
 func TestRefillListsEachRecordAboutOnce(t *testing.T) {
 	const recordCount = 4096
 	for name, test := range map[string]struct {
