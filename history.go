@@ -30,10 +30,11 @@ const (
 	EffectReplaced  = records.EffectReplaced
 	EffectUncertain = records.EffectUncertain
 
-	ContentValue    = records.ContentValue
-	ContentDeletion = records.ContentDeletion
-	ContentMissing  = records.ContentMissing
-	ContentErased   = records.ContentErased
+	ContentValue         = records.ContentValue
+	ContentDeletion      = records.ContentDeletion
+	ContentMissing       = records.ContentMissing
+	ContentErased        = records.ContentErased
+	ContentUndecryptable = records.ContentUndecryptable
 )
 
 // History lists a record's versions with their writers. It asks the archives among Config.RepairAgents.

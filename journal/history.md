@@ -26,7 +26,14 @@ Only the third was built. [The manual](../docs/history.md) describes it.
 - **Coverage uses only the archive's clock,** so a server's clock cannot move a gap.
 - **The database has no write-ahead log,** because Pebble recycles those files, and they would keep erased values. A restart instead resumes 24 s before its last flush, which also repeats the votes that were only in memory.
 
-Not built: a scan of the versions that precede an archive's first start, and verified authors within a batch.
+## Reads and reverts
+
+- **Reads share the journal, and name no version.** An archive votes on the pair of client and record, and lists it at most once while its votes last. So a watch or a hot record costs the index little.
+- **Announcements are journaled instead of verifying a batch's authors.** That needs no change of the write protocol. A record for which the client has announced a change is a conflict for `revert`.
+- **`revert` deletes only a conditional creation.** The first rule also deleted a record whose only listed version had counter 1. A blind write over an import from before the archive's start has that counter too.
+- **A revert's actor names the restored version.** Otherwise a second run with an earlier `--since` called a record reverted although the restored value was the thief's.
+
+Not built: a scan of the versions that precede an archive's first start, and a list of the reads that b or fewer servers report.
 
 ## Checks
 

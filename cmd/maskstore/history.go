@@ -81,9 +81,7 @@ func printHistory(output io.Writer, found maskstore.History) error {
 	if !found.Since.IsZero() {
 		fmt.Fprintf(table, "The archives cover the time since %s.\n", formatTime(found.Since))
 	}
-	for _, gap := range found.Gaps {
-		fmt.Fprintf(table, "Gap: writes from %s to %s may be missing.\n", formatTime(gap.From), formatTime(gap.To))
-	}
+	printGaps(table, found.Gaps)
 	if !found.Next.IsZero() {
 		fmt.Fprintf(table, "For older versions, add --before %v\n", found.Next)
 	}

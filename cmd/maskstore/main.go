@@ -76,6 +76,7 @@ func newRootCommand() *cobra.Command {
 
 		newInspectCommand(),
 	})
+	addCommandGroup(root, "Investigations", []*cobra.Command{newAuditCommand(), newChangesCommand(), newRevertCommand()})
 	addCommandGroup(root, "Daemons", []*cobra.Command{
 		newDevCommand(),
 

@@ -111,3 +111,20 @@ func JoinIntervals(intervals []Interval) (joined []Interval) {
 	}
 	return joined
 }
+
+// FindGaps returns the start of the first covered period, and the later periods until now that are not covered.
+func (p Page) FindGaps() (since time.Time, gaps []Interval) {
+	var coveredUntil time.Time
+	for _, period := range p.Covered {
+		if since.IsZero() {
+			since = period.From
+		} else {
+			gaps = append(gaps, Interval{From: coveredUntil, To: period.From})
+		}
+		coveredUntil = period.To
+	}
+	if !p.IsCurrent {
+		gaps = append(gaps, Interval{From: coveredUntil, To: time.Now().UTC()})
+	}
+	return since, gaps
+}

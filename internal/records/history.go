@@ -64,6 +64,8 @@ const (
 	ContentDeletion Content = "deletion"
 	ContentMissing  Content = "missing"
 	ContentErased   Content = "erased"
+	// ContentUndecryptable is a value for which this client lacks the key, or the junk of a breached client.
+	ContentUndecryptable Content = "undecryptable"
 )
 
 // HistoryEntry describes one version.
@@ -89,12 +91,20 @@ type HistoryEntry struct {
 
 // ReadHistory returns the History together with ErrIncomplete if that has a gap, or lacks a version between two others.
 func (s *Store) ReadHistory(ctx context.Context, request HistoryRequest, limit *MemoryLimit) (History, error) {
+	return s.readHistory(ctx, s.keyring.GetRecordID(request.Key), request, limit)
+}
+
+// ReadHistoryByID is ReadHistory for a request without a Key.
+func (s *Store) ReadHistoryByID(ctx context.Context, id wire.RecordID, request HistoryRequest) (History, error) {
+	return s.readHistory(ctx, id, request, nil)
+}
+
+func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request HistoryRequest, limit *MemoryLimit) (History, error) {
 	ctx, cancel := applyHistoryTimeout(ctx)
 	defer cancel()
-	id := s.keyring.GetRecordID(request.Key)
 	maxCount := min(cmp.Or(max(request.Limit, 0), DefaultHistoryLimit), MaxHistoryLimit)
 	// The read also keeps a revoked client out, whatever list the archive has.
-	current, err := s.ReadWithLimit(ctx, request.Key, limit)
+	current, err := s.readRecord(ctx, id, request.Key, limit)
 	if err != nil && !errors.Is(err, ErrUndecryptable) {
 		return History{}, err
 	}
@@ -112,10 +122,10 @@ func (s *Store) ReadHistory(ctx context.Context, request HistoryRequest, limit *
 			return History{}, err
 		}
 		if pageCount == 0 {
-			result.Since, result.Gaps = findGaps(page)
+			result.Since, result.Gaps = page.FindGaps()
 		}
 		for _, archived := range page.Entries {
-			entry, err := s.describeVersion(ctx, request.Key, archived, limit)
+			entry, err := s.describeVersion(ctx, id, request.Key, archived, limit)
 			if err != nil {
 				return History{}, err
 			}
@@ -147,10 +157,15 @@ func getETagBelow(version wire.Version) wire.Version {
 
 func (s *Store) queryArchives(ctx context.Context, query history.Query, isSufficient func(history.Page) bool) (history.Page, error) {
 	page, err := s.GetArchiveClient().Query(ctx, query, isSufficient)
-	if err != nil && !errors.Is(err, history.ErrNoArchive) {
-		err = fmt.Errorf("%w: no archive answered: %w", register.ErrUnavailable, err)
+	return page, WrapArchiveError(err)
+}
+
+// WrapArchiveError makes the failure of a history.Client an ErrUnavailable, unless there is no archive.
+func WrapArchiveError(err error) error {
+	if err == nil || errors.Is(err, history.ErrNoArchive) {
+		return err
 	}
-	return page, err
+	return fmt.Errorf("%w: no archive answered: %w", register.ErrUnavailable, err)
 }
 
 // GetArchiveClient returns a client of the archives among the host's repair agents.
@@ -159,31 +174,19 @@ func (s *Store) GetArchiveClient() history.Client {
 	return history.Client{AgentClient: client, Agents: agents}
 }
 
-func findGaps(page history.Page) (since time.Time, gaps []history.Interval) {
-	var coveredUntil time.Time
-	for _, period := range page.Covered {
-		if since.IsZero() {
-			since = period.From
-		} else {
-			gaps = append(gaps, history.Interval{From: coveredUntil, To: period.From})
-		}
-		coveredUntil = period.To
-	}
-	if !page.IsCurrent {
-		gaps = append(gaps, history.Interval{From: coveredUntil, To: time.Now().UTC()})
-	}
-	return since, gaps
-}
-
 // openArchivedVersion returns ErrVersionNotKept if the archives lack the value, or have one that is not authentic.
-func (s *Store) openArchivedVersion(ctx context.Context, key string, archived history.Entry, limit *MemoryLimit) (Record, error) {
+func (s *Store) openArchivedVersion(
+	ctx context.Context, id wire.RecordID, key string, archived history.Entry, limit *MemoryLimit,
+) (Record, error) {
 	if !archived.ETag.MatchesValue(archived.Stored) {
 		return Record{}, ErrVersionNotKept
 	}
-	return s.openRecord(ctx, s.keyring.GetRecordID(key), key, register.ReadResult{Version: archived.ETag, Value: archived.Stored}, limit)
+	return s.openRecord(ctx, id, key, register.ReadResult{Version: archived.ETag, Value: archived.Stored}, limit)
 }
 
-func (s *Store) describeVersion(ctx context.Context, key string, archived history.Entry, limit *MemoryLimit) (HistoryEntry, error) {
+func (s *Store) describeVersion(
+	ctx context.Context, id wire.RecordID, key string, archived history.Entry, limit *MemoryLimit,
+) (HistoryEntry, error) {
 	entry := HistoryEntry{Version: archived.ETag, Time: archived.Time, Effect: EffectUncertain, Content: ContentMissing}
 	switch {
 	case archived.IsCommitted:
@@ -191,13 +194,15 @@ func (s *Store) describeVersion(ctx context.Context, key string, archived histor
 	case archived.IsReplaced:
 		entry.Effect = EffectReplaced
 	}
-	record, err := s.openArchivedVersion(ctx, key, archived, limit)
+	record, err := s.openArchivedVersion(ctx, id, key, archived, limit)
 	switch {
 	case archived.IsErased:
 		entry.Content = ContentErased
 	case err == nil:
 		entry.addContent(record)
-	case !errors.Is(err, ErrVersionNotKept) && !errors.Is(err, ErrUndecryptable):
+	case errors.Is(err, ErrUndecryptable):
+		entry.Content = ContentUndecryptable
+	case !errors.Is(err, ErrVersionNotKept):
 		return HistoryEntry{}, err
 	}
 	// A breached client can repeat another's bytes as its own, and so become a second sender.
@@ -263,30 +268,44 @@ func finishHistory(result History, maxCount int) (History, error) {
 		result.Next = entries[maxCount-1].Version
 	}
 	if len(result.Gaps) > 0 || holeCount > 0 {
-		return result, &incompleteHistoryError{len(result.Gaps), holeCount}
+		return result, NewIncompleteHistoryError(
+			"the history is incomplete: periods in which writes may be missing: %d; versions whose base is missing: %d", len(result.Gaps), holeCount)
 	}
 	return result, nil
 }
 
-type incompleteHistoryError struct{ gapCount, holeCount int }
-
-func (e *incompleteHistoryError) Error() string {
-	return fmt.Sprintf("the history is incomplete: periods in which writes may be missing: %d; versions whose base is missing: %d",
-		e.gapCount, e.holeCount)
+// NewIncompleteHistoryError returns an ErrIncomplete with another text.
+func NewIncompleteHistoryError(format string, arguments ...any) error {
+	return incompleteHistoryError(fmt.Sprintf(format, arguments...))
 }
 
-func (*incompleteHistoryError) Is(target error) bool { return target == ErrIncomplete }
+type incompleteHistoryError string
+
+func (e incompleteHistoryError) Error() string { return string(e) }
+
+func (incompleteHistoryError) Is(target error) bool { return target == ErrIncomplete }
 
 // ReadArchivedVersion returns the record as version left it. version may have been parsed from its text.
 func (s *Store) ReadArchivedVersion(ctx context.Context, key string, version wire.Version, limit *MemoryLimit) (Record, error) {
+	return s.readArchivedVersion(ctx, s.keyring.GetRecordID(key), key, version, limit)
+}
+
+// ReadArchivedVersionByID is ReadArchivedVersion for a caller that does not know the key.
+func (s *Store) ReadArchivedVersionByID(ctx context.Context, id wire.RecordID, version wire.Version) (Record, error) {
+	return s.readArchivedVersion(ctx, id, "", version, nil)
+}
+
+func (s *Store) readArchivedVersion(
+	ctx context.Context, id wire.RecordID, key string, version wire.Version, limit *MemoryLimit,
+) (Record, error) {
 	ctx, cancel := applyHistoryTimeout(ctx)
 	defer cancel()
 	text := version.String()
-	current, err := s.ReadWithLimit(ctx, key, limit)
+	current, err := s.readRecord(ctx, id, key, limit)
 	if current.Version.String() == text || (err != nil && !errors.Is(err, ErrUndecryptable)) {
 		return current, err
 	}
-	query := history.Query{Record: s.keyring.GetRecordID(key), Highest: version.ETag(), Limit: 1}
+	query := history.Query{Record: id, Highest: version.ETag(), Limit: 1}
 	copy(query.Highest.Digest[8:], wire.MaxETag.Digest[:])
 	hasValue := func(page history.Page) bool {
 		return len(page.Entries) > 0 && page.Entries[0].ETag.String() == text && page.Entries[0].Stored != nil
@@ -298,5 +317,5 @@ func (s *Store) ReadArchivedVersion(ctx context.Context, key string, version wir
 	if !hasValue(page) {
 		return Record{}, ErrVersionNotKept
 	}
-	return s.openArchivedVersion(ctx, key, page.Entries[0], limit)
+	return s.openArchivedVersion(ctx, id, key, page.Entries[0], limit)
 }

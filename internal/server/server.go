@@ -189,7 +189,7 @@ func (s *server) handleRequest(client transportserver.Responder, request *wire.R
 	case request.Kind == wire.KindReadJournal && access.IsAuthorized(principal, request):
 		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Journal: s.journal.ReadPage(*request.Journal)})
 	default:
-		current.Handle(clock.Now(), principal, request, s.journal.RecordRequest(peer.ID, request, client))
+		current.Handle(clock.Now(), principal, request, s.journal.RecordRequest(principal, request, client))
 	}
 }
 

@@ -191,7 +191,7 @@ func TestHistoryThroughEveryInterface(t *testing.T) {
 		requireNoError(t, process.Start())
 	}
 	requireNoError(t, f.cluster.WaitUntilActive(t.Context(), f.cluster.Servers[2:6]...))
-	requireSubstrings(t, cli.requireExit(6, "history", "list").stdout, patched, "Gap: writes from ")
+	requireSubstrings(t, cli.requireExit(6, "history", "list").stdout, patched, "Gap: entries from ")
 }
 
 func TestConcurrentPatchesKeepTheirAuthors(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -164,15 +166,21 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 	if source == nil {
 		return
 	}
-	var confirmed []confirmation
-	for _, entry := range page.Entries {
-		confirmed = append(confirmed, a.tally.addReport(clusterMap, report{serverID, entry})...)
-	}
 	now := getWallTime()
-	if len(confirmed) > 0 {
-		if err := a.database.addFacts(confirmed, now); err != nil {
-			panic(err) // The tally never repeats a fact. A database without a log fails only if it is closed or corrupt.
+	var confirmed []confirmation
+	var events []history.Event
+	for index := range page.Entries {
+		entry := &page.Entries[index]
+		if entry.Event != wire.EventRead && entry.Event != wire.EventAnnouncement {
+			facts := a.tally.addReport(clusterMap, report{serverID, *entry})
+			confirmed = append(confirmed, facts...)
+			events = appendWriteEvent(events, facts, now)
+		} else if a.tally.addAccessReport(clusterMap, serverID, entry) {
+			events = appendAccessEvents(events, access{entry.Event, entry.Record, entry.ClientID}, now)
 		}
+	}
+	if err := errors.Join(a.database.addFacts(confirmed, now), a.database.addEvents(events)); err != nil {
+		panic(err) // The tally never repeats a fact. A database without a log fails only if it is closed or corrupt.
 	}
 	for _, c := range confirmed {
 		if c.kind == factStored {
@@ -180,6 +188,28 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 		}
 	}
 	a.coverage.recordPage(serverID, page, requestedAt, now)
+}
+
+// appendWriteEvent indexes the version of facts under its sender, or as unverified if it is stored without one.
+func appendWriteEvent(events []history.Event, facts []confirmation, now time.Time) []history.Event {
+	for _, kind := range []factKind{factSender, factStored} {
+		if index := slices.IndexFunc(facts, func(c confirmation) bool { return c.kind == kind }); index >= 0 {
+			c := facts[index]
+			return append(events, history.Event{Index: history.WritesByClient, Time: now, ClientID: c.clientID, Record: c.record, ETag: c.etag})
+		}
+	}
+	return events
+}
+
+func appendAccessEvents(events []history.Event, a access, now time.Time) []history.Event {
+	indexes := []history.Index{history.ReadsByClient, history.ReadsOfRecord}
+	if a.event == wire.EventAnnouncement {
+		indexes = []history.Index{history.AnnouncementsByClient}
+	}
+	for _, index := range indexes {
+		events = append(events, history.Event{Index: index, Time: now, ClientID: a.clientID, Record: a.record})
+	}
+	return events
 }
 
 // saveProgress makes the checkpoints durable, together with everything that precedes them.
@@ -204,5 +234,5 @@ func (a *Archive) expireVersions(ctx context.Context, cutoff time.Time) error {
 	if err := a.saveProgress(); err != nil {
 		return err
 	}
-	return a.database.deleteExpiredVersions(ctx, cutoff.Add(-resolutionTime))
+	return errors.Join(a.database.deleteExpiredEvents(cutoff), a.database.deleteExpiredVersions(ctx, cutoff.Add(-resolutionTime)))
 }

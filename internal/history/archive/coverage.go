@@ -202,8 +202,17 @@ func (c *coverage) forgetBefore(since time.Time) {
 	}
 }
 
-// listCoveredPeriods returns the periods until now in which every acknowledged write of partition has got its votes.
-func (c *coverage) listCoveredPeriods(partition uint32, now time.Time) (covered []history.Interval) {
+func countToleratedForWrites(clusterMap *cluster.Map) int {
+	return clusterMap.Thresholds().WriteQuorum - 2*clusterMap.Faults - 1
+}
+
+// countToleratedForReads is lower, because a read needs only x replies.
+func countToleratedForReads(clusterMap *cluster.Map) int {
+	return clusterMap.GroupSize - clusterMap.Thresholds().WriteQuorum - clusterMap.Faults
+}
+
+// listCoveredPeriods returns the periods until now in which at most toleratedCount journals of partition are missing.
+func (c *coverage) listCoveredPeriods(partition uint32, toleratedCount int, now time.Time) (covered []history.Interval) {
 	type change struct {
 		at    time.Time
 		count int
@@ -215,7 +224,6 @@ func (c *coverage) listCoveredPeriods(partition uint32, now time.Time) (covered 
 		}
 	}
 	slices.SortStableFunc(changes, func(a, b change) int { return a.at.Compare(b.at) })
-	toleratedCount := c.clusterMap.Thresholds().WriteQuorum - 2*c.clusterMap.Faults - 1
 	missingCount, from := 0, c.since
 	for _, next := range changes {
 		if missingCount <= toleratedCount && next.at.After(from) && from.Before(now) {

@@ -21,11 +21,12 @@ import (
 
 // This file defines the stored form of an archive. Each key starts with one of these bytes.
 const (
-	stateTable   = 'a' // -> storedState
-	erasureTable = 'e' // record -> the ETag below which its values are erased
-	factTable    = 'f' // record, ETag, factKind, client ID -> time
-	commitTable  = 't' // time, record, ETag -> nothing
-	valueTable   = 'v' // record, ETag -> envelope
+	stateTable    = 'a' // -> storedState
+	erasureTable  = 'e' // record -> the ETag below which its values are erased
+	factTable     = 'f' // record, ETag, factKind, client ID -> time
+	commitTable   = 't' // time, record, ETag -> nothing
+	valueTable    = 'v' // record, ETag -> envelope
+	activityTable = 'x' // see activity_index.go
 
 	formatVersion = 1
 

@@ -2,10 +2,12 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -16,18 +18,23 @@ const (
 )
 
 // Query answers once the archive has every write of the record that was acknowledged before the call, or after maxQueryDelay.
-func (a *Archive) Query(ctx context.Context, query history.Query) (history.Page, error) {
+// It records the call as a read by callerID.
+func (a *Archive) Query(ctx context.Context, callerID string, query history.Query) (history.Page, error) {
 	calledAt := getWallTime()
+	if err := a.database.addEvents(appendAccessEvents(nil, access{wire.EventRead, query.Record, callerID}, calledAt)); err != nil {
+		return history.Page{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay)
 	defer cancel()
 	var covered []history.Interval
 	var isCurrent, isFetching bool
 	for isWaiting := true; isWaiting; isWaiting = (!isCurrent || isFetching) && clock.Sleep(ctx, queryCheckInterval) {
 		a.mutex.Lock()
-		covered = a.coverage.listCoveredPeriods(a.updateMapLocked().GetPartition(query.Record), getWallTime())
+		clusterMap := a.updateMapLocked()
+		covered = a.coverage.listCoveredPeriods(clusterMap.GetPartition(query.Record), countToleratedForWrites(clusterMap), getWallTime())
 		isFetching = a.fetchCount[query.Record] > 0
 		a.mutex.Unlock()
-		isCurrent = len(covered) > 0 && !covered[len(covered)-1].To.Before(calledAt)
+		isCurrent = endsAfter(covered, calledAt)
 	}
 	query.Limit = min(query.Limit, maxPageEntryCount)
 	page, err := a.database.readPage(query)
@@ -47,4 +54,71 @@ func (a *Archive) Erase(ctx context.Context, erasures []history.Erasure) error {
 		}
 	}
 	return a.database.compactValues(ctx, erasures)
+}
+
+// ListActivity answers once the archive can have read the entries that precede the call.
+func (a *Archive) ListActivity(ctx context.Context, query history.ActivityQuery) (history.Activity, error) {
+	var covered []history.Interval
+	var isCurrent bool
+	if query.Cursor == nil {
+		calledAt := getWallTime()
+		waitCtx, cancel := context.WithTimeout(ctx, maxQueryDelay)
+		defer cancel()
+		for !isCurrent && clock.Sleep(waitCtx, pollInterval) {
+			covered = a.listPeriodsCoveredFor(query.Subjects)
+			isCurrent = endsAfter(covered, calledAt)
+		}
+	}
+	a.mutex.Lock()
+	firstDay := slices.MaxFunc([]time.Time{a.coverage.since, query.Since}, time.Time.Compare)
+	a.mutex.Unlock()
+	activity, err := a.database.readActivity(query, firstDay, getWallTime())
+	activity.Covered = covered
+	activity.IsCurrent = isCurrent
+	return activity, err
+}
+
+func endsAfter(periods []history.Interval, at time.Time) bool {
+	return len(periods) > 0 && !periods[len(periods)-1].To.Before(at)
+}
+
+// listPeriodsCoveredFor returns the periods that are covered in every partition in which subjects can have an event.
+func (a *Archive) listPeriodsCoveredFor(subjects []history.Subject) []history.Interval {
+	clusterMap := a.network.Map()
+	toleratedCount := countToleratedForWrites(clusterMap)
+	var partitions []uint32
+	needsAllPartitions := false
+	for _, subject := range subjects {
+		if subject.Index == history.ReadsOfRecord || subject.Index == history.ReadsByClient {
+			toleratedCount = min(toleratedCount, countToleratedForReads(clusterMap))
+		}
+		var record wire.RecordID
+		needsAllPartitions = needsAllPartitions || subject.Index != history.ReadsOfRecord || record.UnmarshalText([]byte(subject.Name)) != nil
+		partitions = append(partitions, clusterMap.GetPartition(record))
+	}
+	now := getWallTime()
+	covered := []history.Interval{{To: now}}
+	for partition := range uint32(clusterMap.PartitionCount) {
+		if needsAllPartitions || slices.Contains(partitions, partition) {
+			a.mutex.Lock()
+			periods := a.coverage.listCoveredPeriods(partition, toleratedCount, now)
+			a.mutex.Unlock()
+			covered = intersectPeriods(covered, periods)
+		}
+	}
+	return covered
+}
+
+// intersectPeriods takes and returns ascending periods that do not overlap.
+func intersectPeriods(a, b []history.Interval) (common []history.Interval) {
+	for len(a) > 0 && len(b) > 0 {
+		if b[0].To.Before(a[0].To) {
+			a, b = b, a
+		}
+		if from := slices.MaxFunc([]time.Time{a[0].From, b[0].From}, time.Time.Compare); from.Before(a[0].To) {
+			common = append(common, history.Interval{From: from, To: a[0].To})
+		}
+		a = a[1:]
+	}
+	return common
 }

@@ -81,20 +81,23 @@ type confirmation struct {
 // tally keeps each version's votes until the second call of expireVotes.
 type tally struct {
 	current, previous map[versionID]*versionVotes
-	openReportCounts  map[string]int // by server ID
+	// These have the IDs of the servers that have reported an access, or nil once it is confirmed.
+	currentAccesses, previousAccesses map[access][]string
+	openReportCounts                  map[string]int // by server ID
 }
 
 func newTally() *tally {
-	return &tally{current: map[versionID]*versionVotes{}, openReportCounts: map[string]int{}}
+	return &tally{current: map[versionID]*versionVotes{}, currentAccesses: map[access][]string{}, openReportCounts: map[string]int{}}
 }
 
-// addReport counts only the members of the record's group in clusterMap, because any number of other servers may lie.
+// isMember decides whose reports count. Any number of the servers outside the record's group may lie.
+func isMember(clusterMap *cluster.Map, record wire.RecordID, serverID string) bool {
+	group := clusterMap.GetGroup(clusterMap.GetPartition(record))
+	return slices.ContainsFunc(group, func(index uint16) bool { return clusterMap.Servers[index].ID == serverID })
+}
+
 func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confirmation) {
-	group := clusterMap.GetGroup(clusterMap.GetPartition(r.Record))
-	isMember := func(serverID string) bool {
-		return slices.ContainsFunc(group, func(index uint16) bool { return clusterMap.Servers[index].ID == serverID })
-	}
-	if !isMember(r.serverID) {
+	if !isMember(clusterMap, r.Record, r.serverID) {
 		return nil
 	}
 	id := versionID{r.Record, r.Version.ETag()}
@@ -109,7 +112,7 @@ func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confir
 	votes.reports = append(votes.reports, r)
 	t.openReportCounts[r.serverID]++
 	for _, f := range openFacts {
-		supporters := selectSupporters(votes.reports, f, isMember)
+		supporters := selectSupporters(clusterMap, votes.reports, f)
 		requiredCount := clusterMap.Faults + 1
 		if f.kind == factTime {
 			requiredCount += clusterMap.Faults // The median then lies between two correct clocks.
@@ -143,10 +146,10 @@ func isRedundant(reports []report, r *report) bool {
 	return false
 }
 
-func selectSupporters(reports []report, f fact, isMember func(serverID string) bool) (supporters []report) {
+func selectSupporters(clusterMap *cluster.Map, reports []report, f fact) (supporters []report) {
 	for _, r := range reports {
 		isCounted := slices.ContainsFunc(supporters, func(other report) bool { return other.serverID == r.serverID })
-		if !isCounted && r.supports(f) && isMember(r.serverID) {
+		if !isCounted && r.supports(f) && isMember(clusterMap, r.Record, r.serverID) {
 			supporters = append(supporters, r)
 		}
 	}
@@ -178,6 +181,7 @@ func (t *tally) expireVotes() {
 	for _, votes := range t.previous {
 		t.dropReports(votes, func(report) bool { return true })
 	}
+	t.expireAccesses()
 	t.previous = t.current
 	t.current = map[versionID]*versionVotes{}
 }

@@ -185,7 +185,7 @@ func TestEveryAcknowledgedWriteIsConfirmedOrInAGap(t *testing.T) {
 			m.injectFault()
 			m.runArchive(t)
 		}
-		covered, confirmed := m.coverage.listCoveredPeriods(0, m.now), map[wire.Version]bool{}
+		covered, confirmed := m.coverage.listCoveredPeriods(0, countToleratedForWrites(clusterMap), m.now), map[wire.Version]bool{}
 		for _, version := range m.factOrder {
 			confirmed[version] = true
 		}

@@ -12,7 +12,7 @@ type JournalCursor struct {
 	Offset    uint64 // the number of earlier entries
 }
 
-// JournalEvent says what a server did with a version.
+// JournalEvent is the kind of a journaled request.
 type JournalEvent uint8
 
 const (
@@ -24,13 +24,17 @@ const (
 	EventReplaced
 	// EventCommit is a received Commit.
 	EventCommit
+	// EventRead is a request that can return the record's value or version. It names no Version.
+	EventRead
+	// EventAnnouncement is a Ticket with a change for another writer to apply. It names no Version either.
+	EventAnnouncement
 )
 
 // JournalEntry records one request, without its value.
 type JournalEntry struct {
 	Event    JournalEvent
-	UnixNano uint64 // on the server's clock
-	ClientID string // of the sender's certificate; empty unless Event is EventOriginal or EventReplaced
+	UnixNano uint64 // on the server's clock; 0 without a Version
+	ClientID string // of the sender's certificate; empty for EventCopy and EventCommit
 	Record   RecordID
 	Version  Version
 }
@@ -55,7 +59,7 @@ func (c *codec) codeJournalPage(page *JournalPage) {
 	codeLength(c, &page.Entries, 1+8+len(RecordID{}), MaxJournalEntryCount)
 	for index := range page.Entries {
 		entry := &page.Entries[index]
-		codeEnum(c, &entry.Event, EventCommit)
+		codeEnum(c, &entry.Event, EventAnnouncement)
 		c.codeUint64(&entry.UnixNano)
 		clientID := []byte(entry.ClientID)
 		c.codeBytes(&clientID, maxClientIDBytes)

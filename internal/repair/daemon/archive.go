@@ -15,16 +15,24 @@ const maxArchiveRequestBytes = 16 << 20
 
 // addArchiveRoutes answers 204 on an agent without an archive, so that a caller can tell that from a failure.
 func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
-	queryArchive := func(ctx context.Context, query history.Query) (any, error) { return d.archive.Query(ctx, query) }
-	eraseValues := func(ctx context.Context, erasures []history.Erasure) (any, error) {
+	queryArchive := func(ctx context.Context, callerID string, query history.Query) (any, error) {
+		return d.archive.Query(ctx, callerID, query)
+	}
+	listActivity := func(ctx context.Context, _ string, query history.ActivityQuery) (any, error) {
+		return d.archive.ListActivity(ctx, query)
+	}
+	eraseValues := func(ctx context.Context, _ string, erasures []history.Erasure) (any, error) {
 		return len(erasures), d.archive.Erase(ctx, erasures)
 	}
+	mux.Handle("POST "+history.ActivityPath, newArchiveHandler(d, listActivity, pki.RoleAdmin))
 	mux.Handle("POST "+history.QueryPath, newArchiveHandler(d, queryArchive, pki.RoleClient))
 	mux.Handle("POST "+history.ErasurePath, newArchiveHandler(d, eraseValues, pki.RoleAdmin))
 }
 
 // newArchiveHandler admits role and the administrator.
-func newArchiveHandler[Input any](d *daemon, execute func(context.Context, Input) (any, error), role pki.Role) http.HandlerFunc {
+func newArchiveHandler[Input any](
+	d *daemon, execute func(ctx context.Context, callerID string, input Input) (any, error), role pki.Role,
+) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := pki.GetPeerIdentity(*request.TLS)
 		if err != nil || (caller.Role != role && caller.Role != pki.RoleAdmin) {
@@ -47,7 +55,7 @@ func newArchiveHandler[Input any](d *daemon, execute func(context.Context, Input
 		// The listener's timeouts are too short for a compaction. Its connections support deadlines.
 		controller := http.NewResponseController(writer)
 		_ = controller.SetReadDeadline(time.Time{})
-		output, err := execute(request.Context(), input)
+		output, err := execute(request.Context(), caller.ID, input)
 		d.archiveUsers.RUnlock()
 		_ = controller.SetWriteDeadline(time.Now().Add(time.Minute))
 		if err != nil {

@@ -1,0 +1,121 @@
+package forensics
+
+import (
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file decides what a revert does to one record. It does no I/O.
+
+// Outcome is the result of a revert for one record.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeRestored        Outcome = "restored"
+	OutcomeDeleted         Outcome = "deleted" // the client had created the record
+	OutcomeAlreadyReverted Outcome = "already reverted"
+	OutcomeConflict        Outcome = "conflict"
+)
+
+// suspicion is what the archives list for one record and client.
+type suspicion struct {
+	clientID string
+	adminID  string
+	// actions has the action of each listed version, by its text.
+	actions         map[string]Action
+	hasAnnouncement bool
+}
+
+type plan struct {
+	outcome Outcome
+	reason  string               // of a conflict
+	target  records.HistoryEntry // the version to restore
+}
+
+func newConflict(reason string) plan { return plan{outcome: OutcomeConflict, reason: reason} }
+
+func (s suspicion) isListed(entry records.HistoryEntry) bool {
+	return s.actions[entry.Version.String()] != ""
+}
+
+// formatRevertActor names the restored version, which is empty for a deletion.
+func (s suspicion) formatRevertActor(version string) string {
+	return strings.TrimSuffix("revert of "+s.clientID+" to "+version, " to ")
+}
+
+// isReverted reports whether a revert has restored a version from before every listed one, and none has followed it.
+func (s suspicion) isReverted(entries []records.HistoryEntry) bool {
+	firstIndex := slices.IndexFunc(entries, s.isListed)
+	if firstIndex < 0 {
+		return false
+	}
+	actor := s.formatRevertActor("")
+	for _, entry := range slices.Backward(entries) {
+		if s.isListed(entry) {
+			break
+		}
+		actor = s.formatRevertActor(entry.Version.String())
+	}
+	return slices.ContainsFunc(entries[:firstIndex], func(entry records.HistoryEntry) bool {
+		isByAdmin := entry.IsWriterVerified && entry.Writer == s.adminID && entry.Effect == records.EffectApplied
+		return isByAdmin && slices.Equal(entry.Authors, []records.Author{{Client: s.adminID, Actor: actor}})
+	})
+}
+
+// isSolelyByClient is false for a batch, which has other clients' patches, and for a version whose authors are unknown.
+func (s suspicion) isSolelyByClient(entry records.HistoryEntry) bool {
+	isVerified := s.actions[entry.Version.String()] == ActionWrite && entry.IsWriterVerified && entry.Writer == s.clientID
+	hasOtherAuthor := len(entry.Authors) > 1 && slices.ContainsFunc(entry.Authors, func(author records.Author) bool {
+		return author.Client != s.clientID
+	})
+	hasKnownAuthors := len(entry.Authors) > 0 || entry.Effect == records.EffectReplaced || entry.Content == records.ContentUndecryptable
+	return isVerified && hasKnownAuthors && !hasOtherAuthor && !entry.HasOmittedAuthors
+}
+
+// planRevert restores a version only if all later ones are the client's alone. found has every
+// listed version and, unless its Next is zero, an unlisted one below them.
+func (s suspicion) planRevert(found records.History) plan {
+	entries := found.Entries
+	if s.isReverted(entries) {
+		return plan{outcome: OutcomeAlreadyReverted}
+	}
+	if s.hasAnnouncement {
+		return newConflict("the client has announced a change, which another client's version may include")
+	}
+	ownCount := 0
+	for ownCount < len(entries) && s.isSolelyByClient(entries[ownCount]) {
+		ownCount++
+	}
+	own, earlier := entries[:ownCount], entries[ownCount:]
+	if len(earlier) > 0 && s.isListed(earlier[0]) {
+		return newConflict("a version is unverified, has other authors too, or is not kept")
+	}
+	if ownCount == 0 || slices.ContainsFunc(earlier, s.isListed) {
+		return newConflict("another client has written after the change")
+	}
+	result := plan{outcome: OutcomeDeleted}
+	if len(earlier) > 0 {
+		result = plan{outcome: OutcomeRestored, target: earlier[0]}
+	}
+	hasGap := slices.ContainsFunc(found.Gaps, func(gap history.Interval) bool { return gap.To.After(result.target.Time) })
+	if hasGap || slices.ContainsFunc(own, func(entry records.HistoryEntry) bool { return entry.IsBaseMissing }) {
+		return newConflict("the history has a gap, or lacks the replaced version")
+	}
+	isKept := result.target.Content == records.ContentValue || result.target.Content == records.ContentDeletion
+	// The version of a blind write does not show whether it has replaced a value from before the archive's start.
+	firstSlot := own[ownCount-1].Version
+	firstSlot.Digest = [32]byte{}
+	isFirstWrite := firstSlot == wire.Version{}.NextSlot()
+	switch {
+	case result.outcome == OutcomeDeleted && !isFirstWrite, result.outcome == OutcomeRestored && !isKept:
+		return newConflict("the archives have no earlier value")
+	case result.outcome == OutcomeRestored && result.target.Effect != records.EffectApplied:
+		return newConflict("the earlier version may not have taken effect")
+	}
+	return result
+}

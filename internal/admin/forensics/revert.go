@@ -1,0 +1,164 @@
+package forensics
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/admin/issued"
+	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// RevertOptions select the changes to revert.
+type RevertOptions struct {
+	ClientID string
+	Since    time.Time
+	IsDryRun bool
+}
+
+// RevertedRecord is the result for one record.
+type RevertedRecord struct {
+	Record  wire.RecordID `json:"record"`
+	Key     string        `json:"key,omitempty"`
+	Outcome Outcome       `json:"outcome"`
+	// Detail is the restored version, or the reason for a conflict.
+	Detail string `json:"detail,omitempty"`
+}
+
+// RevertReport has every record that ListChanges lists.
+type RevertReport struct {
+	Records []RevertedRecord   `json:"records"`
+	Gaps    []history.Interval `json:"gaps,omitempty"`
+}
+
+// CountConflicts returns the number of records that a person must review.
+func (r RevertReport) CountConflicts() (count int) {
+	for _, record := range r.Records {
+		if record.Outcome == OutcomeConflict {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckRevoked returns an error while the client has a usable certificate, with which it could repeat its changes.
+func CheckRevoked(admin config.Client, clientID string) error {
+	issuer, err := provision.OpenIssuer(admin)
+	if err != nil {
+		return err
+	}
+	usable, err := issuer.ListRecipients()
+	if slices.ContainsFunc(usable, func(certificate issued.Certificate) bool { return certificate.ID == clientID }) {
+		return fmt.Errorf(`%s has a valid certificate; first run "maskstore cert revoke %[1]s"`, clientID)
+	}
+	return err
+}
+
+// Revert restores each record whose latest versions are only the client's. Each write is
+// conditional, so it loses no concurrent edit. An interrupted call may be repeated.
+func Revert(ctx context.Context, store *records.Store, options RevertOptions) (RevertReport, error) {
+	changes, err := listChangeRows(ctx, store, options.ClientID, options.Since)
+	if err != nil {
+		return RevertReport{}, err
+	}
+	suspicions := map[wire.RecordID]suspicion{}
+	for _, row := range changes.Rows {
+		s, isKnown := suspicions[row.Record]
+		if !isKnown {
+			s = suspicion{clientID: options.ClientID, adminID: store.GetClientID(), actions: map[string]Action{}}
+		}
+		if row.Action == ActionAnnouncement {
+			s.hasAnnouncement = true
+		} else if s.actions[row.Version] != ActionWrite {
+			s.actions[row.Version] = row.Action
+		}
+		suspicions[row.Record] = s
+	}
+	ids := changes.listRecords()
+	report := RevertReport{Records: make([]RevertedRecord, len(ids)), Gaps: changes.Gaps}
+	reverts, ctx := errgroup.WithContext(ctx)
+	reverts.SetLimit(concurrency)
+	for index, id := range ids {
+		reverts.Go(func() (err error) {
+			if report.Records[index], err = revertRecord(ctx, store, id, suspicions[id], options.IsDryRun); err != nil {
+				return fmt.Errorf("record %v: %w", id, err)
+			}
+			return nil
+		})
+	}
+	err = reverts.Wait()
+	slices.SortStableFunc(report.Records, func(a, b RevertedRecord) int { return cmp.Compare(a.Key, b.Key) })
+	return report, err
+}
+
+func revertRecord(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion, isDryRun bool) (RevertedRecord, error) {
+	// The write's condition is a version from before the history, so the plan has seen every version that the write replaces.
+	current, err := store.ReadByID(ctx, id)
+	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
+		return RevertedRecord{}, err
+	}
+	found, err := readSuspectHistory(ctx, store, id, s)
+	if err != nil {
+		return RevertedRecord{}, err
+	}
+	p := s.planRevert(found)
+	result := RevertedRecord{Record: id, Key: current.Key, Outcome: p.outcome, Detail: p.reason}
+	restored := envelope.Plaintext{Key: current.Key, Deleted: true}
+	if p.outcome == OutcomeRestored {
+		earlier, err := store.ReadArchivedVersionByID(ctx, id, p.target.Version)
+		if err != nil {
+			return result, err
+		}
+		restored = earlier.Plaintext
+		result.Key = restored.Key
+		result.Detail = p.target.Version.String()
+	}
+	isWriteDue := p.outcome == OutcomeRestored || p.outcome == OutcomeDeleted
+	if store.GetRecordID(result.Key) != id {
+		result.Key = ""
+		if isWriteDue {
+			return RevertedRecord{Record: id, Outcome: OutcomeConflict, Detail: "the record's key is unknown"}, nil
+		}
+	}
+	if !isWriteDue || isDryRun {
+		return result, nil
+	}
+	restored.Writer = s.adminID
+	if _, err = store.ReplaceAs(ctx, s.formatRevertActor(result.Detail), current.Version, restored); errors.Is(err, records.ErrConflict) {
+		result.Outcome = OutcomeConflict
+		result.Detail = "another client has written meanwhile"
+		return result, nil
+	}
+	return result, err
+}
+
+// readSuspectHistory reads until it has an entry below every listed version.
+func readSuspectHistory(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion) (whole records.History, err error) {
+	for remainingCount := len(s.actions); ; {
+		found, err := store.ReadHistoryByID(ctx, id, records.HistoryRequest{Before: whole.Next})
+		if err != nil && !errors.Is(err, records.ErrIncomplete) {
+			return whole, err
+		}
+		whole.Entries = append(whole.Entries, found.Entries...)
+		whole.Gaps = append(whole.Gaps, found.Gaps...)
+		whole.Next = found.Next
+		for _, entry := range found.Entries {
+			if s.isListed(entry) {
+				remainingCount--
+			}
+		}
+		if whole.Next.IsZero() || (remainingCount <= 0 && !s.isListed(whole.Entries[len(whole.Entries)-1])) {
+			return whole, nil
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// ActivityPath answers the administrator's ActivityQuery with an Activity.
+const ActivityPath = "/v1/archive/activity"
+
+// RepetitionPeriod is the time within which a client's accesses to one record may be listed as one.
+const RepetitionPeriod = time.Minute
+
+// Index is a list of events that an archive keeps for each subject. Its value is stored.
+type Index byte
+
+const (
+	// ReadsOfRecord has a record ID as its subject.
+	ReadsOfRecord Index = 'p'
+	// ReadsByClient has a certificate's ID as its subject, as do the following.
+	ReadsByClient Index = 'r'
+	// AnnouncementsByClient lists the records for which a client has offered a patch to other writers.
+	AnnouncementsByClient Index = 'a'
+	// WritesByClient also has the subject "", for the versions without a verified sender.
+	WritesByClient Index = 'w'
+)
+
+// Subject selects events. Name is the text of a record ID, or a certificate's ID.
+type Subject struct {
+	Index Index  `json:"index"`
+	Name  string `json:"name"`
+}
+
+// ActivityQuery selects the events of some subjects that an archive has confirmed since a time.
+type ActivityQuery struct {
+	Subjects []Subject `json:"subjects"`
+	Since    time.Time `json:"since"`
+	// Cursor is that of the previous Activity. It applies to the first subject.
+	Cursor []byte `json:"cursor,omitempty"`
+}
+
+// Event is a read, an announcement or a write.
+type Event struct {
+	Index    Index         `json:"index"`
+	Time     time.Time     `json:"time"` // of its confirmation
+	ClientID string        `json:"client_id"`
+	Record   wire.RecordID `json:"record"`
+	ETag     wire.Version  `json:"etag,omitzero"` // of a write
+}
+
+// Activity is the answer to an ActivityQuery.
+type Activity struct {
+	Events []Event `json:"events"`
+	// Next, unless nil, selects the remaining events.
+	Next *ActivityQuery `json:"next,omitempty"`
+	// Covered and IsCurrent are as in a Page, for all that the query selects. Only the first answer has them.
+	Covered   []Interval `json:"covered"`
+	IsCurrent bool       `json:"is_current"`
+}
+
+// ListActivity returns the events of all archives that answer, by time, and the periods since query.Since that none covers.
+func (c Client) ListActivity(ctx context.Context, query ActivityQuery) (events []Event, gaps []Interval, err error) {
+	var merged Page
+	hasAnswer := false
+	for _, agent := range c.Agents {
+		activity, agentErr := c.readActivity(ctx, agent, query)
+		if activity == nil {
+			err = errors.Join(err, agentErr)
+			continue
+		}
+		hasAnswer = true
+		events = append(events, activity.Events...)
+		merged = MergePages([]Page{merged, {Covered: activity.Covered, IsCurrent: activity.IsCurrent}})
+	}
+	if !hasAnswer {
+		return nil, nil, cmp.Or(err, ErrNoArchive)
+	}
+	since, gaps := merged.FindGaps()
+	if since.After(query.Since) {
+		gaps = slices.Insert(gaps, 0, Interval{query.Since, since})
+	}
+	return removeRepetitions(events), slices.DeleteFunc(gaps, func(gap Interval) bool { return gap.To.Before(query.Since) }), nil
+}
+
+// readActivity returns nil without an error if agent has no archive.
+func (c Client) readActivity(ctx context.Context, agent cluster.Server, query ActivityQuery) (all *Activity, err error) {
+	for next := &query; next != nil; {
+		encoded, _ := json.Marshal(next) // It has no value that JSON lacks.
+		requestCtx, cancel := context.WithTimeout(ctx, time.Minute)
+		body, err := c.SendRequest(requestCtx, agent, http.MethodPost, ActivityPath, encoded)
+		cancel()
+		if err == nil && len(body) == 0 {
+			return nil, nil
+		}
+		var page Activity
+		if err = cmp.Or(err, json.Unmarshal(body, &page)); err != nil {
+			return nil, fmt.Errorf("repair agent %s: %w", agent.ID, err)
+		}
+		if next = page.Next; all == nil {
+			all = &page
+		} else {
+			all.Events = append(all.Events, page.Events...)
+		}
+	}
+	return all, nil
+}
+
+// removeRepetitions keeps the first of the events that several archives, or one after its restart, have confirmed.
+func removeRepetitions(events []Event) []Event {
+	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	listedAt := map[Event]time.Time{}
+	return slices.DeleteFunc(events, func(event Event) bool {
+		key := event
+		key.Time = time.Time{}
+		previous, isListed := listedAt[key]
+		if isListed && (event.Index == WritesByClient || event.Time.Sub(previous) < RepetitionPeriod) {
+			return true
+		}
+		listedAt[key] = event.Time
+		return false
+	})
+}
