@@ -49,6 +49,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Latency of a hot record](latency-of-a-hot-record.md)
 - [Recovery of a hot record](recovery-of-a-hot-record.md)
 - [Tuning hot reads on separate machines](wide-area-tuning.md)
+- [A flat first round](flat-first-round.md)
+- [Lost datagrams caused handshakes, which caused more loss](loss-and-handshakes.md)
 
 ## Servers and storage
 
@@ -57,6 +59,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Activating a new cluster, and repeating an operator's steps](activation.md)
 - [Daemons and their environment](daemon-environment.md)
 - [Assumptions about Linux and its file systems](operating-system-assumptions.md)
+- [One state machine for a partition, and one message for each command](partition-lifecycle.md)
 
 ## Repair and recovery
 
@@ -96,6 +99,9 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Watches, listings, and reads without a value](watch-and-listing.md)
 - [Latency of the gateway and the command line](command-latency.md)
 - [Defaults that the manual warned against](defaults.md)
+- [History from journals in memory, and an archive that votes](history.md)
+- [Erasure](erasure.md)
+- [Compressing values before encryption](compression.md)
 
 ## Import and backup
 
@@ -109,12 +115,14 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Import and backups are separate packages](import-and-backup-packages.md)
 - [Why import does not stamp each statement with a person](import-identity.md) (**superseded** by [import-bindings.md](import-bindings.md))
 - [What an import or a restore may replace](import-precedence.md) (**superseded** by [import-merge.md](import-merge.md))
+- [The speed of a restore](restore-speed.md)
 
 ## Releases
 
 - [Fixtures of release 0.2.0, and clients of two releases](release-fixtures.md)
 - [Deleting the code for programs before 0.4.0](programs-before-0.4.0.md)
 - [Unfinished changes](unfinished-changes.md)
+- [Deleting the write protocol of release 0.4.0](deleting-the-old-protocol.md)
 
 ## Test methods
 
