@@ -3,6 +3,7 @@ package queue
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -14,6 +15,8 @@ type sharedTurn struct {
 	record         wire.RecordID
 	writerCount    int
 	protectedUntil time.Duration
+	// recentWriters has the low bits of the ticket IDs of the last writers that were counted, the latest first.
+	recentWriters [16]uint32
 	// queryRate is a moving average of the Queries a second, as of lastQueryAt.
 	queryRate   float64
 	lastQueryAt time.Duration
@@ -42,22 +45,36 @@ func (s *sharedTurns) getQueryRate(now time.Duration, record wire.RecordID) floa
 	return slot.queryRate * math.Exp(-float64(max(now-slot.lastQueryAt, 0))/float64(rateTimeConstant))
 }
 
-func (s *sharedTurns) addWriter(now time.Duration, record wire.RecordID, minTurn time.Duration) {
+func (s *sharedTurns) addWriter(now time.Duration, record wire.RecordID, ticketID uint64, minTurn time.Duration) {
 	slot := s.getSlot(record)
 	if slot.record != record {
 		*slot = sharedTurn{record: record}
 	}
 	if !s.isProtected(now, record) {
 		slot.writerCount = 0
+		clear(slot.recentWriters[:])
 	}
 	slot.queryRate = s.getQueryRate(now, record) + 1/rateTimeConstant.Seconds()
 	slot.lastQueryAt = now
-	slot.writerCount++
+	if !slices.Contains(slot.recentWriters[:], uint32(ticketID)) { // A call may send several Queries.
+		slot.writerCount++
+		copy(slot.recentWriters[1:], slot.recentWriters[:])
+		slot.recentWriters[0] = uint32(ticketID)
+	}
 	slot.protectedUntil = max(slot.protectedUntil, now+minTurn)
 }
 
 func (s *sharedTurns) removeWriter(record wire.RecordID) {
 	if slot := s.getSlot(record); slot.record == record && slot.writerCount > 0 {
 		slot.writerCount--
+	}
+}
+
+// withdrawWriter follows any Ticket request. Its call has given up the shared ballot, and will send no Store in it.
+func (s *sharedTurns) withdrawWriter(record wire.RecordID, ticketID uint64) {
+	slot := s.getSlot(record)
+	if index := slices.Index(slot.recentWriters[:], uint32(ticketID)); slot.record == record && index >= 0 {
+		slot.recentWriters[index] = 0
+		s.removeWriter(record)
 	}
 }

@@ -98,7 +98,7 @@ func (t *Table) AdmitQuery(now time.Duration, request *wire.Request) (decision D
 	})
 	if decision == Execute {
 		t.mutex.Lock()
-		t.shared.addWriter(now, request.Record, min(request.MinTurn, wire.MaxLease))
+		t.shared.addWriter(now, request.Record, request.TicketID, min(request.MinTurn, wire.MaxLease))
 		t.mutex.Unlock()
 	}
 	return decision
@@ -113,6 +113,9 @@ func (t *Table) GetWriteRate(now time.Duration, record wire.RecordID) uint64 {
 
 // HandleTicket executes a Ticket request. It returns nil if there is no memory for the ticket.
 func (t *Table) HandleTicket(now time.Duration, request *wire.Request, state RecordState, caller Caller) (reply *wire.TicketReply) {
+	t.mutex.Lock()
+	t.shared.withdrawWriter(request.Record, request.TicketID)
+	t.mutex.Unlock()
 	t.updateQueue(now, request.Record, true, func(q *queue) { reply = q.handleTicket(request, state, caller) })
 	return reply
 }
