@@ -67,8 +67,8 @@ type Engine struct {
 	// accusationRounds limits the calls of sendAccusations.
 	accusationRounds *rpc.Budget
 	// audits limits the calls of auditClaim, because a large cluster can have dozens of liars.
-	audits *rpc.Budget
-	nextExchangeAt   atomic.Int64 // see exchangeMaps
+	audits         *rpc.Budget
+	nextExchangeAt atomic.Int64 // see exchangeMaps
 
 	mutex        sync.Mutex // guards the fields below
 	servers      []*server  // in order of first use

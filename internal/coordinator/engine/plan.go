@@ -26,6 +26,8 @@ const (
 
 	// syncMargin allows for a Store's fsync and for jitter, in each window and again in the wait for its follow-ups.
 	syncMargin = 5 * time.Millisecond
+	// storeOffsetStep lets members at similar distances share a timer and a system call.
+	storeOffsetStep = 2 * time.Millisecond
 	// Below minFollowUpRoundTrip a second round costs less than the follow-ups that would save it.
 	minFollowUpRoundTrip = 2 * time.Millisecond
 	// One operation in supersededCommitInterval commits its version although members hold higher
@@ -129,6 +131,9 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	}
 	if isWideArea && request.load != loadSaturated && !request.isCollecting && !request.isRegular {
 		r.addWindows(&plan)
+		if request.needsWriteQuorum {
+			r.addStoreOffsets(&plan)
+		}
 	}
 	return plan, isNarrow
 }
@@ -185,6 +190,18 @@ func (r *ranking) addWindows(plan *register.Plan) {
 		r.windows = append(r.windows, min(max(windowEnd-r.estimates[member].baseRoundTrip/2, 0), wire.MaxWindow))
 	}
 	plan.Windows = r.windows
+}
+
+func (r *ranking) addStoreOffsets(plan *register.Plan) {
+	r.storeOffsets = r.storeOffsets[:0]
+	for member := range r.estimates {
+		var offset time.Duration
+		if roundTrip := r.estimates[member].baseRoundTrip; roundTrip != 0 {
+			offset = max(plan.WriteRoundTrip-roundTrip, 0) / 2
+		}
+		r.storeOffsets = append(r.storeOffsets, offset.Truncate(storeOffsetStep))
+	}
+	plan.StoreOffsets = r.storeOffsets
 }
 
 // findBaseRoundTrip returns the longest round trip to the first memberCount members.

@@ -18,9 +18,10 @@ const (
 
 // planBuffers is the memory of a ranking, and of the plan that is made from it.
 type planBuffers struct {
-	order     []uint8
-	estimates []estimate      // by member
-	windows   []time.Duration // by member
+	order        []uint8
+	estimates    []estimate      // by member
+	windows      []time.Duration // by member
+	storeOffsets []time.Duration // by member
 }
 
 // estimate holds one member's expected times.

@@ -73,8 +73,9 @@ func (a *adversary) addBallotLies(c *call, selected strategy, reply *wire.Reply)
 	if selected == commitNewest && request.Kind == wire.KindFetch {
 		reply.OnceCommitted = 1<<len(reply.Versions) - 1
 	}
-	if request.AsksWriteRate && selected != imitateOldest {
+	if request.AsksLoad && selected != imitateOldest {
 		reply.WriteRate = inflatedNumber
+		reply.HasReaders = true
 	}
 	if selected != inventState {
 		return

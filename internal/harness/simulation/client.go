@@ -200,6 +200,7 @@ func (s *simulation) drawPlan(kind operationKind) register.Plan {
 		plan.FollowUpDelay = s.drawUniformDuration(wire.MaxWindow)
 		plan.WriteRoundTrip = 5 * plan.FollowUpDelay // With a long one, a few concurrent writers count as a burst.
 		for range thresholds.GroupSize {
+			plan.StoreOffsets = append(plan.StoreOffsets, s.drawUniformDuration(plan.FollowUpDelay))
 			plan.Windows = append(plan.Windows, drawElement(s.random, 0, time.Millisecond, wire.MaxWindow, wire.MaxWindow))
 		}
 	}

@@ -69,6 +69,11 @@ func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
 		m.readers = append(m.readers, m.addWorkstation())
 		m.writers = append(m.writers, m.addWorkstation())
 	}
+	if workload.editorCount > 0 { // Like the scenario's editor, the first one is near to half of the group.
+		for index, milliseconds := range []time.Duration{15, 15, 3, 4, 6, 8, 11, 19, 26, 29} {
+			m.writers[0].roundTrips[index] = milliseconds * time.Millisecond / m.getScale()
+		}
+	}
 	if workload.isEdited {
 		m.measureCalls(m.writers[0].newQueuedUpdate(m.records[0]).start(0).progress)
 	}
@@ -95,13 +100,17 @@ func (m *hotRecordModel) addWorkstation() *workstation {
 	w := m.attachTransport(h)
 	for range m.servers {
 		roundTrip := 2*time.Millisecond + m.drawUniformDuration(28*time.Millisecond)
-		if m.workload.isLocal {
-			roundTrip /= 20
-		}
-		w.roundTrips = append(w.roundTrips, roundTrip)
+		w.roundTrips = append(w.roundTrips, roundTrip/m.getScale())
 	}
 	w.loadCookies(1000 * time.Hour)
 	return w
+}
+
+func (m *hotRecordModel) getScale() time.Duration {
+	if m.workload.isLocal {
+		return 20
+	}
+	return 1
 }
 
 func (m *hotRecordModel) injectFaults() {

@@ -78,6 +78,7 @@ func (c *call) storeVersion(prepared *register.PrepareResult, options register.S
 	options.Version.RecordBallot = prepared.Ballot
 	options.Version.TableDigest = wire.ComputeTableDigest(options.Table)
 	options.IsNew = true // An exclusive ballot has one version, and a plain write seals a new value for each attempt.
+	options.HasReaders = prepared.HasReaders
 	options.HighestRound = prepared.HighestRound
 	options.Epoch = c.epoch
 	options.FailureCount = c.contention.failureCount

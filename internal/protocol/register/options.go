@@ -51,6 +51,8 @@ type PrepareResult struct {
 	Counter uint64
 	// StoreDelay, in a shared ballot, is how long the caller should wait between sealing its value and the Store.
 	StoreDelay time.Duration
+	// HasReaders is the argument for StoreOptions.HasReaders. A correct member has reported it.
+	HasReaders bool
 	// NeedsPruning means that the record has too many pending versions. The caller completes
 	// a read with AlwaysCommits, and prepares again with IsPruned.
 	NeedsPruning bool
@@ -71,6 +73,8 @@ type StoreOptions struct {
 	HighestRound uint64
 	// IsNew promises that no host has sent Version. Readers can then count its holders without knowing their inspections.
 	IsNew bool
+	// HasReaders makes the first copies of a small value arrive together, by Plan.StoreOffsets.
+	HasReaders bool
 	// IsReplaced only shows Value to a write quorum, which keeps nothing. Another write has replaced it already.
 	IsReplaced bool
 	// IsOriginal says that the caller has encrypted Value. The servers' journals then name it as the writer.

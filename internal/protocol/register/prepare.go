@@ -32,8 +32,9 @@ type prepareProgress struct {
 	allowsShared bool
 	hasAligned   bool
 
-	answered quorum.Set // members that have promised or declined
-	declined quorum.Set
+	answered    quorum.Set // members that have promised or declined
+	declined    quorum.Set
+	withReaders quorum.Set // see wire.Reply.HasReaders
 	// provenLiars are those that the plan excludes from reads.
 	provenLiars quorum.Set
 	// quorumAnsweredAt is the argument of hasWaitExpired.
@@ -137,10 +138,10 @@ func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	}
 	if p.allowsShared {
 		request.Kind = wire.KindQuery
-		request.AsksWriteRate = r.group.Plan.WriteRoundTrip != 0
 	}
 	request.Minimum = p.minimum
 	request.TicketID = p.options.TicketID
+	request.AsksLoad = r.group.Plan.WriteRoundTrip != 0
 	request.IsWriteBack = !p.requiredBase.IsZero() // An empty ballot must fit wherever a write-back would.
 	request.MinTurn = p.options.MinTurn
 	return request

@@ -63,6 +63,9 @@ func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
 	if reply.Status == wire.StatusDeclined {
 		p.declined.Add(member)
 	}
+	if reply.HasReaders {
+		p.withReaders.Add(member)
+	}
 	p.summaries[member] = memberSummary{reply.Counter, reply.PendingCount, reply.Committed.Position(), math.MaxInt, reply.WriteRate}
 	if reply.RefusedValueBytes != 0 {
 		p.summaries[member].maxStoredBytes = int(reply.RefusedValueBytes) - 1
@@ -191,6 +194,7 @@ func (p *Prepare) needsPruning() bool {
 // addSummary sets the fields of result that derive from the members' summaries.
 func (p *Prepare) addSummary(result *PrepareResult) {
 	result.Counter = p.selectCounter()
+	result.HasReaders = p.withReaders.Len() >= p.pages.thresholds.Vouch
 	positions := make([]wire.Position, 0, inlineMemberCount)
 	sizes := make([]int, 0, inlineMemberCount)
 	for member := range p.answered.All {

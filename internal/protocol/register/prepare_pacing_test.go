@@ -17,8 +17,8 @@ func drawStoreDelays(t *testing.T, rate, liarRate uint64, timeout time.Duration)
 		f.group.Plan.WriteRoundTrip = pacedRoundTrip
 		f.group.Seed = seed
 		f.group.Deadline = f.now + timeout
-		if !f.restartOperation().findRequest(wire.KindQuery).AsksWriteRate {
-			t.Fatal("the Query lacks AsksWriteRate")
+		if !f.restartOperation().findRequest(wire.KindQuery).AsksLoad {
+			t.Fatal("the Query lacks AsksLoad")
 		}
 		f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(1, 0), WriteRate: liarRate}, 0, 1)
 		f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(1, 0), WriteRate: rate}, 2, 3, 4, 5, 6)

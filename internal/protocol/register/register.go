@@ -93,6 +93,8 @@ type Plan struct {
 	FollowUpDelay time.Duration
 	// WriteRoundTrip is the time in which a write quorum answers, or 0 if that is too short to pace a burst of writes.
 	WriteRoundTrip time.Duration
+	// StoreOffsets, unless nil, has the time by which a Store to each member would arrive before that to the q-th.
+	StoreOffsets []time.Duration
 	// OmitsSupersededCommit sends no Commit for a version if members already hold higher
 	// ones, whose Commits will replace it.
 	OmitsSupersededCommit bool

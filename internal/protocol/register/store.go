@@ -14,6 +14,7 @@ type Store struct {
 	options StoreOptions
 	result  StoreResult
 
+	startedAt  time.Duration
 	target     *candidate
 	superseded quorum.Set // members that hold a higher version of the same ballot
 
@@ -40,6 +41,7 @@ func (s *Store) Result() StoreResult { return s.result }
 // Start implements Operation.
 func (s *Store) Start(now time.Duration, group Group) {
 	s.start(now, group)
+	s.startedAt = now
 	s.superseded = 0
 	s.addTarget()
 	s.advance()
@@ -120,8 +122,22 @@ func (s *Store) advance() {
 	default:
 		s.restartInspectedWindow(c)
 		s.discardExpiredClaims()
-		s.stabilize(c, 0)
+		s.stabilize(c, s.findPostponedMembers())
 	}
+}
+
+// findPostponedMembers returns the near members whose Store is not yet due. A read that meets the version on them would have
+// to wait until it has reached the far ones, whose acknowledgements the write needs anyway. A larger value needs the link meanwhile.
+func (s *Store) findPostponedMembers() (postponed quorum.Set) {
+	if !s.options.HasReaders || s.target.getPayloadBytes() > largeValueBytes {
+		return 0
+	}
+	for member, offset := range s.group.Plan.StoreOffsets {
+		if s.isPostponed(s.startedAt + offset) {
+			postponed.Add(member)
+		}
+	}
+	return postponed
 }
 
 // needsCommit is false only if the Commit of a higher version will count as that of the target.

@@ -23,8 +23,9 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 	s := scratchPool.Get().(*scratch)
 	defer scratchPool.Put(s)
 	status := r.handleLookup(now, role, request, responder, decision, s)
-	if request.AsksWriteRate && status == wire.StatusOK {
+	if request.AsksLoad && status == wire.StatusOK {
 		s.reply.WriteRate = r.turns.GetWriteRate(now, request.Record)
+		s.reply.HasReaders = r.subscriptions.countOpen(now, request.Record) >= minHotReaderCount
 	}
 	r.sendReply(responder, &s.reply, status)
 }

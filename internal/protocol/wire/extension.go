@@ -20,7 +20,7 @@ const (
 	fieldKnownGroups
 	fieldPriorInspection
 	fieldAsksListDigest
-	fieldAsksWriteRate
+	fieldAsksLoad
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -33,6 +33,7 @@ const (
 	fieldNeedsAdmission
 	fieldListDigest
 	fieldWriteRate
+	fieldHasReaders
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -55,7 +56,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(len(r.KnownGroups) > 0, fieldKnownGroups)
 	fields.addIf(r.PriorInspection != Inspection{}, fieldPriorInspection)
 	fields.addIf(r.AsksListDigest, fieldAsksListDigest)
-	fields.addIf(r.AsksWriteRate, fieldAsksWriteRate)
+	fields.addIf(r.AsksLoad, fieldAsksLoad)
 	return fields
 }
 
@@ -71,6 +72,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.NeedsAdmission, fieldNeedsAdmission)
 	fields.addIf(r.Kind == KindList && r.Control != nil && r.Control.ListDigest != ListDigest{}, fieldListDigest)
 	fields.addIf(r.WriteRate != 0, fieldWriteRate)
+	fields.addIf(r.HasReaders, fieldHasReaders)
 	return fields
 }
 
@@ -123,7 +125,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
 		r.AsksListDigest = fields.contains(fieldAsksListDigest)
-		r.AsksWriteRate = fields.contains(fieldAsksWriteRate)
+		r.AsksLoad = fields.contains(fieldAsksLoad)
 		r.IsReplaced = fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
@@ -151,6 +153,7 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	}
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)
+		r.HasReaders = fields.contains(fieldHasReaders)
 		r.HasPage = fields.contains(fieldHasPage)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
