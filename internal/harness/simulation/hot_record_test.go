@@ -41,3 +41,9 @@ func TestBurstOfPlainWritesCostsAReadLittle(t *testing.T) {
 	checkAtMost(t, "the kB of a read", float64(result.frameBytes)/1000/readCount, 20)
 	checkAtMost(t, "the writes' p99 in ms", computeQuantile(result.puts, 0.99), 200)
 }
+
+func TestSlowLinkAndLiarDelayNoContendedOperation(t *testing.T) {
+	result := runShortHotWorkload(t, "slow-link-and-burst", time.Second/2, 500)
+	checkAtMost(t, "the read p99 in ms", computeQuantile(result.reads, 0.99), 20)
+	checkAtMost(t, "the edits' p99 in ms", computeQuantile(result.edits, 0.99), 150)
+}

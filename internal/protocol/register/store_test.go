@@ -2,6 +2,7 @@ package register
 
 import (
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -74,4 +75,19 @@ func TestReplacedValueReachesAWriteQuorumWithoutACommit(t *testing.T) {
 	f.answer(wire.KindStore, wire.Reply{}, 6)
 	f.checkDone(true)
 	f.checkUnanswered(wire.KindCommit)
+}
+
+func TestStoresOfARecordWithReadersArriveTogether(t *testing.T) {
+	for _, hasReaders := range []bool{false, true} {
+		f, _ := startStore(t, StoreOptions{HasReaders: hasReaders})
+		f.group.Plan.HedgeDelay = time.Second
+		f.group.Plan.StoreOffsets = []time.Duration{8 * time.Millisecond, 4 * time.Millisecond, 4 * time.Millisecond, 0, 0, 0, 0, 0, 0}
+		if f.restartOperation(); hasReaders {
+			f.checkUnanswered(wire.KindStore, 3, 4, 5, 6, 7, 8)
+			f.tick()
+			f.checkUnanswered(wire.KindStore, 1, 2, 3, 4, 5, 6, 7, 8)
+			f.tick()
+		}
+		f.checkUnanswered(wire.KindStore, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+	}
 }

@@ -70,6 +70,14 @@ func (q *queue) coverTickets(version wire.Version, encodedTable []byte) {
 	}
 }
 
+// uncoverTickets follows a reader's empty ballot. Members have refused the newest version, so
+// the tickets would wait in vain for its Commit, and the record would be unreadable for their lease.
+func (q *queue) uncoverTickets() {
+	for _, t := range q.tickets {
+		t.coveredUntil = 0
+	}
+}
+
 // retireTickets follows a Store that the server has refused. If the other members commit version, the calls that it
 // decides return without a release. Their tickets therefore expire unless those calls renew them.
 func (q *queue) retireTickets(version wire.Version, encodedTable []byte) {

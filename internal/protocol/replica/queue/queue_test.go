@@ -301,7 +301,7 @@ func TestWriteRateFollowsTheRecentQueries(t *testing.T) {
 	sendQueries := func(count int, interval time.Duration) uint64 {
 		for range count {
 			f.now += interval
-			f.AdmitQuery(f.now, &wire.Request{Kind: wire.KindQuery, Record: record, MinTurn: testMinTurn})
+			f.AdmitQuery(f.now, &wire.Request{Kind: wire.KindQuery, Record: record, TicketID: uint64(f.now), MinTurn: testMinTurn})
 		}
 		return f.GetWriteRate(f.now, record)
 	}
@@ -317,4 +317,24 @@ func TestWriteRateFollowsTheRecentQueries(t *testing.T) {
 	if rate := sendQueries(1, time.Second); rate != 0 {
 		t.Errorf("the rate is %d a second after the burst, expected 0", rate)
 	}
+}
+
+func TestPlainWriterCountsOnceAndNotAfterItsTicket(t *testing.T) {
+	f := newFixture(t)
+	for range 2 {
+		f.AdmitQuery(f.now, &wire.Request{Kind: wire.KindQuery, TicketID: 2, MinTurn: testMinTurn})
+	}
+	f.joinQueue(1)
+	f.checkDecision(1, Hold)
+	f.sendTicket(2, wire.TicketRequest{IsPlain: true})
+	f.checkDecision(1, Execute)
+}
+
+func TestReadersEmptyBallotEndsTheWaitForACommit(t *testing.T) {
+	f := newFixture(t)
+	f.state.Highest = wire.Version{Counter: 5}
+	f.sendTicket(1, wire.TicketRequest{IsPlain: true, EndPosition: wire.Position{Counter: 5}})
+	f.checkState(1, wire.TicketWaiting)
+	f.AdmitPrepare(f.now, &wire.Request{Kind: wire.KindPrepare, TicketID: 9, IsWriteBack: true, Minimum: wire.RecordBallot{Nonce: 9}}, nil)
+	f.checkState(1, wire.TicketIsNext)
 }

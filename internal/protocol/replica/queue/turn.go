@@ -29,6 +29,9 @@ type heldPrepare struct {
 }
 
 func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision {
+	if request.IsWriteBack {
+		q.uncoverTickets()
+	}
 	t, first := q.findTicket(request.TicketID), q.listFirst()
 	nonce, minTurn := request.Minimum.Nonce, min(request.MinTurn, wire.MaxLease)
 	if q.turn.ticketID == request.TicketID && q.turn.nonce == nonce {
