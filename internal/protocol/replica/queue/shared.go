@@ -15,7 +15,7 @@ type sharedTurn struct {
 	record         wire.RecordID
 	writerCount    int
 	protectedUntil time.Duration
-	// recentWriters has the low bits of the ticket IDs of the last writers that were counted, the latest first.
+	// recentWriters has the tags of the last writers that were counted, the latest first.
 	recentWriters [16]uint32
 	// queryRate is a moving average of the Queries a second, as of lastQueryAt.
 	queryRate   float64
@@ -56,10 +56,10 @@ func (s *sharedTurns) addWriter(now time.Duration, record wire.RecordID, ticketI
 	}
 	slot.queryRate = s.getQueryRate(now, record) + 1/rateTimeConstant.Seconds()
 	slot.lastQueryAt = now
-	if !slices.Contains(slot.recentWriters[:], uint32(ticketID)) { // A call may send several Queries.
+	if !slices.Contains(slot.recentWriters[:], getWriterTag(ticketID)) { // A call may send several Queries.
 		slot.writerCount++
 		copy(slot.recentWriters[1:], slot.recentWriters[:])
-		slot.recentWriters[0] = uint32(ticketID)
+		slot.recentWriters[0] = getWriterTag(ticketID)
 	}
 	slot.protectedUntil = max(slot.protectedUntil, now+minTurn)
 }
@@ -73,8 +73,11 @@ func (s *sharedTurns) removeWriter(record wire.RecordID) {
 // withdrawWriter follows any Ticket request. Its call has given up the shared ballot, and will send no Store in it.
 func (s *sharedTurns) withdrawWriter(record wire.RecordID, ticketID uint64) {
 	slot := s.getSlot(record)
-	if index := slices.Index(slot.recentWriters[:], uint32(ticketID)); slot.record == record && index >= 0 {
+	if index := slices.Index(slot.recentWriters[:], getWriterTag(ticketID)); slot.record == record && index >= 0 {
 		slot.recentWriters[index] = 0
 		s.removeWriter(record)
 	}
 }
+
+// getWriterTag never returns 0, which is an empty entry of recentWriters.
+func getWriterTag(ticketID uint64) uint32 { return uint32(ticketID) | 1<<31 }
