@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -88,7 +89,8 @@ func (e *Engine) recordObservations(now time.Duration, x *execution) {
 	for member := range (observations.Unconfirmed &^ observations.Mismatched).All {
 		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) && e.audits.TryWithdraw(now) {
 			epoch, expiresAt := x.view.clusterMap.Epoch, x.startedAt+quorum.EvidenceWindow
-			e.options.Go(func() { e.auditClaim(s, j.record, claim, epoch, expiresAt) })
+			options := register.ReadOptions{IsRoutine: j.readOptions.IsRoutine}
+			e.options.Go(func() { e.auditClaim(s, j.record, claim, epoch, expiresAt, options) })
 		}
 	}
 }
@@ -111,8 +113,8 @@ func (e *Engine) recordMisses(now time.Duration, members []*server, missed quoru
 // That proves nothing in a generation after the claim's epoch, because a recovery from lost disks may have
 // dropped the version, or after the deletion of the auxiliary registers.
 // expiresAt covers a recovery by release 0.3.0, which signs no generation.
-func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version, epoch uint64, expiresAt time.Duration) {
-	audit := &Operation{Record: record, Deadline: e.options.Clock.Now() + DefaultTimeout}
+func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version, epoch uint64, expiresAt time.Duration, options register.ReadOptions) {
+	audit := &Operation{Record: record, Read: options, Deadline: e.options.Clock.Now() + DefaultTimeout}
 	audit.OnDone = func() {
 		mayBeDropped := max(audit.ReadResult.Generation, e.options.Store.Map().RegisterDeletionEpoch) > epoch
 		if audit.Err == nil && audit.ReadResult.Version.Less(claim) && !mayBeDropped && e.options.Clock.Now() < expiresAt {

@@ -23,6 +23,7 @@ func init() {
 	addBallotMutations("internal/protocol/register", roundMutations)
 	addBallotMutations("internal/protocol/proposer", proposerMutations)
 	addBallotMutations("internal/protocol/requesttable", requestTableMutations)
+	addBallotMutations("internal/repair/agent", routineMutations)
 	addBallotMutations("internal/repair/terms", termMutations)
 }
 
@@ -89,6 +90,18 @@ var replicaBallotMutations = []Mutation{
 		Name: "superseded-counts-as-committed", File: "lookup.go",
 		Old: "held.holding == acceptor.HoldingCommitted &&", New: "version.Less(committed.version) &&",
 		Test: "TestSupersededVersionIsAcknowledgedAndReportsItsCommit",
+	},
+}
+
+// routineMutations let a vote that drops a version go unnoticed.
+var routineMutations = []Mutation{
+	{
+		Name: "removal-is-routine", File: "abandoned.go", Old: "a.NewPager(", New: "a.routine.NewPager(",
+		Test: "TestWriterWithAStoppedClockCountsNoRemovedCopy", TestPackage: simulationPackage, NeedsSchedule: true,
+	},
+	{
+		Name: "catch-up-is-routine", File: "agent.go", Old: "agent.routine = routine", New: "agent.routine, agent.Replicator = routine, routine",
+		Test: "TestWriterWithAStoppedClockCountsNoLostCopy", TestPackage: simulationPackage, NeedsSchedule: true,
 	},
 }
 

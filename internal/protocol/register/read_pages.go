@@ -82,6 +82,7 @@ func (r *Read) preparePageRequest(cursor wire.Version) *wire.Request {
 	}
 	request := r.prepareRequest(wire.KindRead)
 	request.Cursor = cursor
+	request.IsRoutine = r.options.IsRoutine
 	return request
 }
 

@@ -69,3 +69,14 @@ func TestPageNamesTheInspectionThatMissedAnyOfItsVersions(t *testing.T) {
 	requireNoError(t, f.Sync(f.now))
 	requireEqual(t, "MissedByNumber", f.send(pki.RoleClient, read).reply.MissedByNumber, prior.Number)
 }
+
+func TestRoutineRequestIsNoInspection(t *testing.T) {
+	f, w := startBallotFixture(t), newBallotWrite(1)
+	query := wire.Request{Kind: wire.KindRead, Record: w.record, AsksInspections: true}
+	before := f.send(pki.RoleClient, query).reply.LatestInspection
+	for _, kind := range []wire.Kind{wire.KindSummarize, wire.KindList, wire.KindRead} {
+		control := &wire.ControlRequest{Partitions: []uint32{f.Map().GetPartition(w.record)}, Limit: 1}
+		f.call(wire.Request{Kind: kind, Record: w.record, Control: control, IsRoutine: true})
+		requireEqual(t, "LatestInspection after a "+kind.String(), f.send(pki.RoleClient, query).reply.LatestInspection, before)
+	}
+}

@@ -20,7 +20,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return index >= uint32(len(r.partitions)) }) {
 		return wire.StatusInvalid
 	}
-	if request.Kind == wire.KindSummarize || request.Kind == wire.KindList {
+	if (request.Kind == wire.KindSummarize || request.Kind == wire.KindList) && !request.IsRoutine {
 		r.recordInspections(control.Partitions)
 	}
 	switch {

@@ -25,7 +25,9 @@ func (r *Replica) handleSketch(request *wire.Request, reply *wire.Reply) wire.St
 	if status := r.checkMap(request.Map); status != wire.StatusOK {
 		return status
 	}
-	r.recordInspection(p)
+	if !request.IsRoutine {
+		r.recordInspection(p)
+	}
 	reply.State = p.getState()
 	reply.Control = &wire.ControlReply{BootID: bootID, Sketch: p.getSketch(int(arguments.CellCount))}
 	return wire.StatusOK

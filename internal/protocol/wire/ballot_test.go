@@ -18,6 +18,7 @@ var (
 		{Kind: KindPrepare, Minimum: exclusiveBallot, Cursor: MaxVersion, TicketID: 7, MinTurn: time.Millisecond},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), Table: []byte("table"), HighestRound: 301},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), PriorInspection: Inspection{OpeningID: 7, Number: 300}},
+		{Kind: KindRead, IsRoutine: true},
 		{Kind: KindStore, Version: low, IsReplaced: true},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, IsWriteBack: true},
 		{Kind: KindInstall, Version: editedVersion, Table: []byte("table"), IsRecovery: true},

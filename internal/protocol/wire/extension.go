@@ -21,6 +21,7 @@ const (
 	fieldPriorInspection
 	fieldAsksListDigest
 	fieldAsksLoad
+	fieldIsRoutine
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -57,6 +58,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.PriorInspection != Inspection{}, fieldPriorInspection)
 	fields.addIf(r.AsksListDigest, fieldAsksListDigest)
 	fields.addIf(r.AsksLoad, fieldAsksLoad)
+	fields.addIf(r.IsRoutine, fieldIsRoutine)
 	return fields
 }
 
@@ -125,6 +127,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
 		r.AsksListDigest = fields.contains(fieldAsksListDigest)
+		r.IsRoutine = fields.contains(fieldIsRoutine)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
 		r.IsReplaced = fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())

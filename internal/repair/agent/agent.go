@@ -51,6 +51,8 @@ type Options struct {
 // Several agents divide the partitions, but each polls every server, so that each can detect an old disk.
 type Agent struct {
 	*scan.Replicator
+	// routine serves anti-entropy and the samples, which only add versions to servers.
+	routine   *scan.Replicator
 	env       remote.Environment
 	detector  *detection.Detector
 	options   Options
@@ -103,7 +105,6 @@ func New(env remote.Environment, options Options) *Agent {
 	agent := &Agent{
 		Replicator: replicator,
 		env:        env,
-		detector:   detection.NewDetector(env, replicator.Caller),
 		options:    options,
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		watches:    map[string]*watch{},
@@ -111,6 +112,9 @@ func New(env remote.Environment, options Options) *Agent {
 	if options.Positions != nil {
 		agent.CheckReply = agent.checkSource
 	}
+	routine, routineEnvironment := replicator.NewRoutineReplicator()
+	agent.routine = routine
+	agent.detector = detection.NewDetector(routineEnvironment, routine.Caller)
 	return agent
 }
 

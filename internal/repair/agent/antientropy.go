@@ -40,7 +40,7 @@ func (a *Agent) sweepPartitions(clusterMap *cluster.Map, rankLimit int) {
 	owned, takenOver := a.roster.SelectPartitions(scan.ListAllPartitions(clusterMap), rankLimit)
 	differing := make([][]uint32, len(clusterMap.Servers)) // partitions, by server
 	var populated []uint32
-	for partition, row := range a.SummarizeInBatches(clusterMap, append(owned, takenOver...), nil) {
+	for partition, row := range a.routine.SummarizeInBatches(clusterMap, append(owned, takenOver...), nil) {
 		for member, server := range clusterMap.GetGroup(partition) {
 			if row.IsOutvoted(member, clusterMap.Thresholds()) {
 				differing[server] = append(differing[server], partition)
@@ -82,6 +82,7 @@ type serverRepair struct {
 func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) error {
 	r := &serverRepair{Copier: a.newSharedCopier(clusterMap, server), agent: a, watch: a.getWatch(server.ID)}
 	defer r.Close()
+	r.Replicator = a.routine
 	r.IsAntiEntropy = true
 	r.ReportExcluded = r.trackExcluded
 	r.watch.pace.Interval = time.Duration(float64(time.Second/antiEntropyRate) / r.AgentShare)

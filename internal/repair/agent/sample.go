@@ -38,7 +38,7 @@ func (a *Agent) sampleServers(clusterMap *cluster.Map, populated []uint32) {
 		if !ok {
 			return nil
 		}
-		timeout := a.ExtendTimeout(clusterMap, record, remote.CallTimeout, false)
+		timeout := a.routine.ExtendTimeout(clusterMap, record, remote.CallTimeout, false)
 		sampleRecord := func(record wire.RecordID) error {
 			a.detector.SampleRecord(clusterMap, record, timeout)
 			return nil
@@ -52,7 +52,7 @@ func (a *Agent) sampleServers(clusterMap *cluster.Map, populated []uint32) {
 
 // chooseRecord returns a random one of the first records of partition that more than b members list.
 func (a *Agent) chooseRecord(clusterMap *cluster.Map, partition uint32) (wire.RecordID, bool) {
-	pager := a.NewPager(clusterMap, partition, nil)
+	pager := a.routine.NewPager(clusterMap, partition, nil)
 	pager.PageSize, pager.AwaitsAll = min(pager.PageSize, samplePageSize), true
 	page, err := pager.ReadPage()
 	if err != nil || len(page.Missed) == 0 {

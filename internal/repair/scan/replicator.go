@@ -18,7 +18,11 @@ type Replicator struct {
 	*remote.Caller
 	env      remote.Environment
 	PageSize int
+	*copyLoad
+}
 
+// copyLoad is what a Replicator shares with its routine one.
+type copyLoad struct {
 	targets     map[string]*targetLoad // by server ID; never iterated
 	targetCount int                    // those that have a copier
 
@@ -33,7 +37,14 @@ type targetLoad struct {
 
 // NewReplicator returns a Replicator over env.
 func NewReplicator(env remote.Environment) *Replicator {
-	r := &Replicator{Caller: remote.NewCaller(env), env: env, PageSize: DefaultPageSize, targets: map[string]*targetLoad{}}
+	r := &Replicator{Caller: remote.NewCaller(env), env: env, PageSize: DefaultPageSize, copyLoad: &copyLoad{targets: map[string]*targetLoad{}}}
 	r.IsTarget = func(serverID string) bool { return r.targets[serverID] != nil && r.targets[serverID].copierCount > 0 }
 	return r
+}
+
+// NewRoutineReplicator returns a Replicator that shares the limits of r, and its Environment. See remote.Caller.NewRoutineCaller.
+func (r *Replicator) NewRoutineReplicator() (*Replicator, remote.Environment) {
+	routine := *r
+	routine.Caller, routine.env = r.NewRoutineCaller()
+	return &routine, routine.env
 }
