@@ -14,9 +14,14 @@ func drawEntries(random *rand.Rand, recordCount int) (entries []storage.Entry) {
 	for offset := range uint32(4 * replayBatchSize) {
 		if entry.Kind == storage.KindValue && random.IntN(2) == 0 {
 			entry.Kind = storage.KindCommit
+			if random.IntN(10) == 0 {
+				entry.Kind = storage.KindRemoval
+			}
 			entry.Epoch += uint64(random.IntN(20) / 19)
 		} else {
-			drawn := newWrite(random.IntN(recordCount), 1+random.Uint64N(4))
+			number := random.IntN(recordCount)
+			drawn := newWrite(number, 1+random.Uint64N(4))
+			drawn.record[len(drawn.record)-1] = byte(number) // It selects the element of heldValues.
 			kind := storage.KindValue + storage.Kind(random.IntN(6)%4)
 			entry = storage.Entry{Kind: kind, Epoch: 1 + random.Uint64N(2), Record: drawn.record, Version: drawn.version}
 		}
