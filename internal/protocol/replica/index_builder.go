@@ -30,7 +30,9 @@ type indexBuilder struct {
 	shards  []indexShard
 	workers sync.WaitGroup
 	// heldValues is a direct-mapped cache by record. An element of another kind than storage.KindValue is free.
+	// It grows with entryCount, so that a short log takes little memory.
 	heldValues []storage.Entry
+	entryCount int
 	// lacksValue says, after finish, in which partitions a committed version lacks its value.
 	lacksValue []bool
 }
@@ -47,7 +49,6 @@ type indexShard struct {
 func (r *Replica) startIndexBuilder() *indexBuilder {
 	b := &indexBuilder{
 		replica: r, shards: make([]indexShard, max(r.options.ReplayWorkerCount, 1)),
-		heldValues: make([]storage.Entry, min(32*len(r.partitions), maxHeldValueCount)),
 		lacksValue: make([]bool, len(r.partitions)),
 	}
 	for index := range b.shards {
@@ -71,6 +72,11 @@ func (r *Replica) startIndexBuilder() *indexBuilder {
 // addEntry holds a value back until its record's next entry. If that is its commit,
 // as is usual, the two become the one entry that compaction would write for them.
 func (b *indexBuilder) addEntry(entry *storage.Entry) {
+	b.entryCount++
+	if size := len(b.heldValues); size < maxHeldValueCount && b.entryCount > 8*size {
+		b.queueHeldValues()
+		b.heldValues = make([]storage.Entry, max(4*size, 1))
+	}
 	held := &b.heldValues[uint32(entry.Record.GetShortID())%uint32(len(b.heldValues))]
 	isHeld := held.Kind == storage.KindValue
 	isSameRecord := isHeld && held.Record == entry.Record
@@ -112,13 +118,18 @@ func (b *indexBuilder) flushShard(shard *indexShard) {
 	}
 }
 
-// finish returns once the partitions have all entries and their summaries.
-func (b *indexBuilder) finish() {
+// queueHeldValues ends the use of heldValues.
+func (b *indexBuilder) queueHeldValues() {
 	for index := range b.heldValues {
 		if held := &b.heldValues[index]; held.Kind == storage.KindValue {
 			b.queueEntry(held)
 		}
 	}
+}
+
+// finish returns once the partitions have all entries and their summaries.
+func (b *indexBuilder) finish() {
+	b.queueHeldValues()
 	for index := range b.shards {
 		shard := &b.shards[index]
 		b.flushShard(shard)
