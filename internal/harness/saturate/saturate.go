@@ -44,9 +44,10 @@ type Options struct {
 
 // Result describes one measurement.
 type Result struct {
-	OfferedRate       int
-	RequestsPerSecond float64
-	UsedCores         float64
+	OfferedRate            int
+	RequestsPerSecond      float64
+	UsedCores              float64
+	DiskReadBytesPerSecond float64
 	// Latencies run from the scheduled time of a Read until its reply, and from that of a Query until the Store's reply.
 	ReadLatency, WriteLatency Latency
 	// LostCount counts the requests without a reply, and RefusedCount those with another status than OK.
@@ -69,9 +70,11 @@ func (r Result) String() string {
 	if r.OfferedRate > 0 {
 		offered = fmt.Sprintf("%d/s offered", r.OfferedRate)
 	}
-	return fmt.Sprintf("%s: %.0f requests/s, %.2f cores, %.1f µs each; read p50 %v, p99 %v; write p50 %v, p99 %v; %d lost, %d refused",
+	return fmt.Sprintf("%s: %.0f requests/s, %.2f cores, %.1f µs each; read p50 %v, p99 %v; write p50 %v, p99 %v;"+
+		" %d lost, %d refused; %.0f MB/s read from the disk",
 		offered, r.RequestsPerSecond, r.UsedCores, 1e6*r.UsedCores/r.RequestsPerSecond,
-		r.ReadLatency.P50, r.ReadLatency.P99, r.WriteLatency.P50, r.WriteLatency.P99, r.LostCount, r.RefusedCount)
+		r.ReadLatency.P50, r.ReadLatency.P99, r.WriteLatency.P50, r.WriteLatency.P99, r.LostCount, r.RefusedCount,
+		r.DiskReadBytesPerSecond/1e6)
 }
 
 // Run stores the records, and passes the result of each measurement to report. A wrong answer is an error.
@@ -149,31 +152,43 @@ func measureRate(ctx context.Context, g *generator, processID, rate int) (Result
 	clock.Sleep(ctx, warmupTime)
 	_, warmupErr := g.takeTotals()
 	startedAt := time.Now()
-	firstSeconds, firstErr := readCPUSeconds(processID)
+	first, firstErr := readUsage(processID)
 	clock.Sleep(ctx, g.options.Duration)
-	lastSeconds, lastErr := readCPUSeconds(processID)
+	last, lastErr := readUsage(processID)
 	seconds := time.Since(startedAt).Seconds()
 	measured, measuredErr := g.takeTotals()
 	stopLoad()
 	remaining, remainingErr := g.takeTotals()
 	return Result{
-		OfferedRate:       rate,
-		RequestsPerSecond: float64(measured.requestCount) / seconds,
-		UsedCores:         (lastSeconds - firstSeconds) / seconds,
-		ReadLatency:       computeLatency(measured.readLatencies),
-		WriteLatency:      computeLatency(measured.writeLatencies),
-		LostCount:         measured.lostCount + remaining.lostCount,
-		RefusedCount:      measured.refusedCount,
+		OfferedRate:            rate,
+		RequestsPerSecond:      float64(measured.requestCount) / seconds,
+		UsedCores:              (last.cpuSeconds - first.cpuSeconds) / seconds,
+		DiskReadBytesPerSecond: float64(last.diskReadBytes-first.diskReadBytes) / seconds,
+		ReadLatency:            computeLatency(measured.readLatencies),
+		WriteLatency:           computeLatency(measured.writeLatencies),
+		LostCount:              measured.lostCount + remaining.lostCount,
+		RefusedCount:           measured.refusedCount,
 	}, errors.Join(ctx.Err(), warmupErr, firstErr, lastErr, measuredErr, remainingErr)
 }
 
-// readCPUSeconds adds up the scheduler's statistics, which are finer than the process's clock ticks.
-func readCPUSeconds(processID int) (seconds float64, err error) {
+type processUsage struct {
+	cpuSeconds    float64
+	diskReadBytes uint64
+}
+
+// readUsage adds up the scheduler's statistics, which are finer than the process's clock ticks.
+func readUsage(processID int) (usage processUsage, err error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return usage, err
+	}
+	counters, countersErr := process.IO()
+	usage.diskReadBytes = counters.ReadBytes
 	threads, err := procfs.AllThreads(processID)
 	for _, thread := range threads {
 		statistics, threadErr := thread.Schedstat()
-		seconds += float64(statistics.RunningNanoseconds) / 1e9
+		usage.cpuSeconds += float64(statistics.RunningNanoseconds) / 1e9
 		err = errors.Join(err, threadErr)
 	}
-	return seconds, err
+	return usage, errors.Join(err, countersErr)
 }
