@@ -9,7 +9,19 @@ That rate is one server's share of `workstations`. Nearly each of its requests m
 
 ## Result
 
-@RESULT@
+Three alternated runs on B. Release 0.4.0 has only the harness's change for several load processes. No operation failed, and every history was linearizable.
+
+| | 0.4.0 | Now | Ratio of the medians | Target |
+|---|---|---|---|---|
+| `workstations`: server µs per operation | 693, 718, 719 | 383, 401, 397 | 0.55 | 0.4: **missed** |
+| Its read p99, ms | 6.0, 6.7, 4.0 | 3.3, 3.5, 3.7 | | 5: met |
+| `workstations-conditional`: server µs per operation | 652, 613, 664 | 383, 452, 401 | 0.62 | |
+| Its read p99, ms | 76, 51, 12 | 3.3, 5.7, 3.5 | | 5: met in two runs |
+| Saturated, thousand requests/s | 42, 49, 50 | 179, 156, 193 | 3.7 | 3.5: met by the median |
+| µs per request at 16,500/s | 61, 63, 60 | 27, 31, 24 | 0.44 | |
+| At 1,650/s, where nothing is paced | 158, 126, 145 | 150, 155, 121 | 1.0 | |
+
+The conditional rows also include the new write protocol. On `scenarios/peak.toml`, which uses TLS, the servers took 94, 77 and 74 µs per operation before this work, and 81, 77 and 73 after it.
 
 ## One pipeline
 
@@ -99,4 +111,24 @@ The first version lost a wakeup: `EPOLL_CTL_MOD` signals nothing if the socket i
 
 ## Remaining distance
 
-@DISTANCE@
+A program with the same datagram sizes, cryptography and durable log, but no protocol logic, needed 10.7 µs per request at this rate, and answered 389,000 a second on four cores.
+It ran on another machine, and its load polled, so its replies woke no thread. The server is 2.5 times above that CPU time, and has 0.46 of that capacity.
+
+The profile of `workstations` on B is flat:
+
+| Share of the servers' CPU time | % |
+|---|---|
+| `sendmmsg` | 32 |
+| Of those, delivery to the clients' sockets and waking them, which only loopback charges to the server | 20 |
+| Replica, including 4 for reading values | 15 |
+| Group commits | 13 |
+| Sealing and opening datagrams | 9 |
+| Finding the session, at about half of the miss rate of a large fleet | 7 |
+| `recvmmsg` | 4 |
+| Sleeping between polls | 4 |
+
+Reaching 0.4 needs another 28%. ChaCha20, polls every 2 ms and group commits every 8 ms might give that together, but the second costs the read p99 its target.
+Fewer packets for each operation, now about 29, would lower every row.
+
+A value cache and a log with `O_DIRECT` were not built. Their prototypes saved 6% in `workstations`. With nine tenths of the log evicted, a request costs 1.6 times as much
+([figures](../docs/performance.md#one-server)), and a cache of the process's own would take that memory from the page cache, which already holds the values.
