@@ -1,5 +1,7 @@
 # A catch-up that costs in proportion to what differs
 
+[Sketches](catch-up-sketches.md) have replaced the buckets of this design.
+
 ## Problem
 
 One differing record made an agent list a partition's 490 records from every member, once for each recovering member.
