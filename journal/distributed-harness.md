@@ -44,3 +44,6 @@ The machine therefore saves the run's start and arguments, and `inject --resume`
 2. whether that data, written through tunnels with an MTU of 1,500, fits in a disk of 8 GiB and in the 25 minutes of a run.
 
 The smallest cluster that answers both has 12 servers with the data and the rate of `national-tenth`.
+
+That rehearsal answered both, and [collapsed](loss-and-handshakes.md). **Question for a second one:** do the client's fix and machines of five cores end the collapse?
+One host cannot show that, because its servers drop no datagram before the load's own processes saturate it.
