@@ -89,10 +89,12 @@ func (r *route) sendProbeLocked(now, handshakeDuration time.Duration) {
 	r.transmitProbeLocked(now, r.probeDueAt+lateReplyTime)
 }
 
-// repeatProbeLocked applies only to a check, and not in an outage or behind the client's own queue.
+// repeatProbeLocked applies only to a check, and not behind the client's own queue.
+// Without a proven loss or a handshake, the server has probably paused, and the probes would wait in its socket.
 func (r *route) repeatProbeLocked(now time.Duration) {
 	isDue := now >= r.probeRepetitionAt && now < r.probeDueAt && r.probeDueAt-now < minProbeTimeout
-	if isDue && r.isUsable.Load() && r.client.hasRecentContactLocked(now) && now >= r.congestedUntil {
+	mayBeLost := r.checkedConnection != nil || (now < r.client.lossyUntil && r.client.hasRecentContactLocked(now))
+	if isDue && mayBeLost && r.isUsable.Load() && now >= r.congestedUntil {
 		r.probeRepetitionAt = now + probeRepetitionInterval
 		r.transmitProbeLocked(now, r.probeDueAt+lateReplyTime)
 	}
