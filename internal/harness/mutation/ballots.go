@@ -97,7 +97,7 @@ var replicaBallotMutations = []Mutation{
 var routineMutations = []Mutation{
 	{
 		Name: "removal-is-routine", File: "abandoned.go", Old: "a.NewPager(", New: "a.routine.NewPager(",
-		Test: "TestWriterWithAStoppedClockCountsNoRemovedCopy", TestPackage: simulationPackage, NeedsSchedule: true,
+		Test: "TestOnlyTheVoteOfARemovalInspectsAHealthyGroup", TestPackage: simulationPackage, NeedsSchedule: true,
 	},
 	{
 		Name: "catch-up-is-routine", File: "agent.go", Old: "agent.routine = routine", New: "agent.routine, agent.Replicator = routine, routine",
@@ -113,7 +113,7 @@ var roundMutations = []Mutation{
 	},
 	{
 		Name: "one-member-paces-writes", File: "prepare_pacing.go",
-		Old: "selectVouchedNumber(rates, r.thresholds)", New: "max(selectVouchedNumber(rates, r.thresholds), rates[0])",
+		Old: "selectVouchedNumber(rates, r.thresholds)", New: "max(selectVouchedNumber(rates, r.thresholds), rates[len(rates)-1])",
 		Test: "TestLiarsCauseNoStoreDelay", NeedsSchedule: true,
 	},
 	{

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // These tests run short versions of the hotWorkloads. Their times are simulated, so they do not depend on the machine.
@@ -46,4 +48,12 @@ func TestSlowLinkAndLiarDelayNoContendedOperation(t *testing.T) {
 	result := runShortHotWorkload(t, "slow-link-and-burst", time.Second/2, 500)
 	checkAtMost(t, "the read p99 in ms", computeQuantile(result.reads, 0.99), 20)
 	checkAtMost(t, "the edits' p99 in ms", computeQuantile(result.edits, 0.99), 150)
+}
+
+// Release 0.4.0 finishes these writes in two round trips, or 61 ms.
+func TestPutsOfAnEditedHotRecordTakeTwoRoundTrips(t *testing.T) {
+	knownbug.ExpectFailure(t, "hot-1", "the Puts' p99 in ms is .* expected at most", func(t *testing.T) {
+		result := runShortHotWorkload(t, "hot-mixed-edited", 2*time.Second, 100)
+		checkAtMost(t, "the Puts' p99 in ms", computeQuantile(result.puts, 0.99), 70)
+	})
 }

@@ -47,6 +47,34 @@ func TestWriterWithAStoppedClockCountsNoRemovedCopy(t *testing.T) {
 	s.requireRead(version)
 }
 
+func TestOnlyTheVoteOfARemovalInspectsAHealthyGroup(t *testing.T) {
+	s := newScript(t)
+	write, _ := s.startStalledWrite()
+	s.runFor(50 * time.Millisecond)
+	write.host.stop()
+	agent := s.startRemovingAgent()
+	s.runFor(100 * time.Millisecond) // Its first poll is no part of anti-entropy.
+	var isMarked bool
+	var inspected serverSet
+	s.interceptMessage = func(m message) {
+		if m.host != agent || m.reply != nil {
+			return
+		}
+		switch m.request.Kind {
+		case wire.KindMark:
+			isMarked = true
+		case wire.KindSummarize, wire.KindSketch, wire.KindList, wire.KindRead:
+			if !m.request.IsRoutine {
+				s.require(isMarked, "anti-entropy has sent a %v that is an inspection", m.request.Kind)
+				inspected.Add(m.server.index)
+			}
+		case wire.KindRemove:
+			s.require(inspected.Len() == s.thresholds.GroupSize, "the vote has inspected %d members, expected all", inspected.Len())
+		}
+	}
+	s.waitUntil("the copies are removed", func() bool { return countPending(s.record, s.holders...) == 0 })
+}
+
 func TestReaderWithAStoppedClockCountsNoLostCopy(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	s.writeToAll()
