@@ -103,7 +103,7 @@ In three alternated runs on an idle machine with 32 cores, the write p99 of `hot
 
 Its write p99 is 112 to 114 ms, against 235 to 241 ms in 0.4.0. The queue plays no part, because these writes are uncontended.
 In three runs at a low rate, 18 to 19% of the Stores took more than one round beside a forging and a paused server. With only the paused one, 2% did.
-[Traces](read-latency-under-ballots.md) have since shown two causes.
+[Traces](hot-record-reads.md#single-writes-what-each-change-gains) have since shown two causes.
 
 ## The backoff after a failed Prepare
 

@@ -3,7 +3,8 @@
 ## Problem
 
 In the first prototype of [ballots](../docs/conditional-writes.md), alternating plain and conditional writes made a hot record's reads 2 to 40 times slower.
-The design is acceptable only if such a record's read p99 stays within 1.1 times that of release 0.4.0. **Two of six cases still miss that.**
+The design is acceptable only if such a record's read p99 stays within 1.1 times that of release 0.4.0. Two of six cases missed that in release 0.5.0, which this page describes.
+[Later changes](hot-record-reads.md) have removed the causes.
 
 ## Method
 

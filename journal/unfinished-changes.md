@@ -1,7 +1,3 @@
 # Unfinished changes
 
-These commits are in the history, but their changes are not in the tree. None has been reviewed.
-
-| Commit | Content |
-|---|---|
-| 68918cd6 | Tickets for Prepares that overlap plain writes |
+Every draft in the history has been reviewed, and is either in the tree or named by the entry that rejects it.
