@@ -47,3 +47,26 @@ The smallest cluster that answers both has 12 servers with the data and the rate
 
 That rehearsal answered both, and [collapsed](loss-and-handshakes.md). **Question for a second one:** do the client's fix and machines of five cores end the collapse?
 One host cannot show that, because its servers drop no datagram before the load's own processes saturate it.
+
+### Results
+
+Both rehearsals had 12 servers with 2.1 million records each, 12,500 workstations on ten machines of four cores, and 6,200 arrivals a second. Two servers forged. They took 51 core-hours, a false start included.
+
+| | d6c64449, server machines of 3 cores, 630 s | 34f112d2, 5 cores, 330 s |
+|---|---|---|
+| Preload; enrollment | 112 s; 50 s | 128 s; 17 to 76 s |
+| Disk at the end | 5.9 of 7.8 GiB | |
+| History | 4.0 million operations, linearizable | 2.2 million, linearizable |
+| From the return of power until a server listens | 5 to 10 s | 2 to 7 s |
+| Until it is active | 12 to 16 s | 7 to 15 s |
+| Median latency normal again | Never | After 15 s; **the last failure arrived after 39 s** |
+| Read p99 of each second of a calm minute | 40 to 190 ms | 50 to 560 ms |
+| The bare probe's p99 | 55 ms | 45.5 ms |
+| Failed operations outside the outage | 5.5% | 1.0% |
+
+**Neither meets the target's latencies, and the second does not show the product's.** About a twentieth of its operations failed or waited up to 39 s from the very start, before any fault.
+Calls were up to 12 s late, and two load machines had enrolled their clients two to three times as slowly as the others, so those machines probably lacked CPU. The report did not yet name starved load processes. It does now.
+The probe alone exceeded the 37 ms that the target allows a read.
+
+A real run should therefore time every machine first and replace the slow ones, and give each load machine six cores.
+Each client's retries after an outage were not examined, and may be why failures outlast it.

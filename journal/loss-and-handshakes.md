@@ -18,9 +18,11 @@ Two rules of the client took random loss for a bad path. Each then made the cong
 | | Dials for checks | Routes that left UDP | Dials for those routes | Dials for large messages | Normal after |
 |---|---|---|---|---|---|
 | Before | 792 | 368 | 116 | 538 | Not within 16 s |
-| **Repeat both probes every 250 ms** (first three columns), **and end the limit after 1 s if small messages are lost too** (fourth) | 82 | 6 | 0 | 307 | 0 s |
+| Repeat both probes every 250 ms, and end the limit after 1 s if small messages are lost too | 82 | 6 | 0 | 307 | 0 s |
+| **The same, but repeat the first probe only after a proven loss** | 83 | 4 | 0 | 429 | 6 s |
 
-The two changes were measured together, but each column counts the dials of only one.
+The repetitions account for the first three columns, and the shorter limit for the fourth. The second row sent a paused server three times the probes, which `TestPausedServerGetsOneProbeWithoutPacketLoss` forbids.
+**The last run misses the scenario's 5 s.** A few clients had proven too few small losses, and kept the limit: they dialed 75 times after the burst, against 243 before.
 
 | Not built | Reason |
 |---|---|
@@ -28,6 +30,7 @@ The two changes were measured together, but each column counts the dials of only
 | No limit at all while small messages are lost | A link that has both random loss and a short queue would then deliver no large value in time. The remaining 307 dials are the price. |
 | A limit that starts short and doubles | A workstation with a short queue would pay for each discovery several times, although no small message is lost. |
 
-## What remains
+## On separate machines
 
-The fix has not run on separate machines. The machines of that rehearsal were also too small: the tunnels and the host took more than the servers did.
+[The second rehearsal](distributed-harness.md#results) had the second row's fix and larger server machines, so it does not show what either gains by itself.
+In 330 s its clients dialed 117,000 times and sent 1.1% of the requests over TLS, and the cluster recovered from the power loss.

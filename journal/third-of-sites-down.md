@@ -5,7 +5,7 @@
 The national target keeps 99.9% of the reads of records that have x correct members, while a third of the sites are down, one lies and one is wiped.
 The harness could neither call a gateway nor tell which operations had a quorum. It now does both, in one checked history. [Scale](../docs/scale.md#a-third-of-the-sites-down) has the figures.
 
-The first run had Zipf keys, and 1.9% of those reads failed. Writes of the second and the twentieth most used key had been in their Store round when their groups fell below q members.
+The first run had Zipf keys, and 1.8% of those reads failed. Writes of the second and the twentieth most used key had been in their Store round when their groups fell below q members.
 In later runs the report attributed every failed read to such a write.
 
 ## Why the reads cannot succeed
