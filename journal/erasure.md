@@ -35,3 +35,8 @@ An import that paused just before it wrote a part of its undo log stored the era
 The erasure now writes an empty part with a higher run ID at the next index. `TestImportThatPausesDuringAnErasureWritesNoErasedList` pauses an import at each of its writes.
 
 Imports at first dropped an erased chart from each shard that they wrote. After a killed erasure, its repetition would then have missed those shards in the archives. They now only ignore it.
+
+## Not yet shown
+
+No erasure has been timed on a large cluster. The compaction deadline is tested on the log alone, with a simulated clock, and the repetition after `recover` only on a cluster in memory.
+No test searches the files of real servers and archives after an erasure.

@@ -107,7 +107,11 @@ Three more mixed charts were found and fixed, each with a test:
 Before those fixes, with ballots, 23 of the 24 scripts for 0.4.0's faults passed. The other found one dead link in the package's manual. Their copies pass `--allow-gap` or `--since`, send request IDs,
 read incomplete lists, match the new reasons, trust the first HTTPS certificate, expect exactly 100 audit entries in segment files, and require a removed site's write to fail.
 
-The fuzzer of the real commands, without changing maps or server faults, passed 139 seeds from 9502023 on with 993 dry runs. One more ended in an undiagnosed error of its checker, which could not parse a list.
+The fuzzer of the real commands, without changing maps or server faults, passed 139 seeds from 9502023 on with 993 dry runs. One more ended in an error of its checker, which could not parse a list.
+The likely cause recurred later: a client had deleted a marked list, and a reader that allows incomplete lists gets such a one as 0 bytes. The manual now says so.
+
+After the three fixes, both models passed 19,000 seeds from 2100000 on, of the 50,000 that were planned. One more batch of 500 ended at a timeout, while the overloaded machine stalled it for five minutes.
+The fuzzer, with confirmed moves, passed 280 of 282 seeds, 27 of them with servers that were killed and paused. The other two are [fuzzer-3](bugs/dry-run-of-a-swap-omits-a-medication.md). All 24 scripts pass.
 
 Two blocks after an upgrade (import-lead-c) are consequences of the rule, and stay. Each is one conflict about one patient, which one confirmation ends; `testdata/bindings/upgrades.txt` shows both.
 
