@@ -75,7 +75,7 @@ var serverMutations = []Mutation{
 	{
 		Name: "prior-inspection-hides-later-ones", File: "replica/inspection.go",
 		Old: "number > v.priorInspection", New: "v.priorInspection == 0",
-		Test: "TestReaderWithAStoppedClockCountsNoLostCopy", TestPackage: simulationPackage,
+		Test: "TestReaderWithAStoppedClockCountsNoLostCopy", TestPackage: simulationPackage, NeedsSchedule: true,
 	},
 	{
 		Name: "prior-inspection-of-any-opening", File: "replica/inspection.go",

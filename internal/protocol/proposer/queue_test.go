@@ -290,3 +290,18 @@ func TestAbandonedWriteIsNotRepeatedInALaterBallot(t *testing.T) {
 		t.Errorf("Write returned %v after %d Stores, expected an unknown outcome after one", err, len(env.sent))
 	}
 }
+
+func TestTurnIsProtectedUntilItsWriteQuorumHasAnswered(t *testing.T) {
+	for roundTime, expected := range map[time.Duration]time.Duration{
+		30 * time.Millisecond: minTurn, 140 * time.Millisecond: 210 * time.Millisecond, time.Second: minLease,
+	} {
+		env := newDeclinedEnvironment(repeatAnswer(10, wire.TicketReply{State: wire.TicketIsNext}))
+		env.prepares[0] = func() register.PrepareResult {
+			return register.PrepareResult{IsDeclined: true, Contention: register.Contention{RoundTime: roundTime}}
+		}
+		_, _ = env.runWrite(Request{}) // The second Prepare times out.
+		if actual := env.preparations[1].MinTurn; actual != expected {
+			t.Errorf("with a round of %v, MinTurn is %v, expected %v", roundTime, actual, expected)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 	options.ConfirmsBase = c.request.NeedsStableBase || c.open != nil
 	options.FailureCount = c.contention.failureCount
 	options.TicketID = c.ticket.id
-	options.MinTurn = c.ticket.computeMinTurn()
+	options.MinTurn = c.ticket.computeMinTurn(c.contention.roundTime)
 	c.beginTurn()
 	c.contention.attemptStartedAt = c.env.Now()
 	prepared, err := runStep(c, c.env.Prepare, options)

@@ -72,8 +72,10 @@ func (t *ticket) computeLease() time.Duration {
 	return min(max(minLease, leaseRoundCount*t.roundTime)+2*t.estimateTransferTime(), wire.MaxLease)
 }
 
-func (t *ticket) computeMinTurn() time.Duration {
-	return max(minTurn, t.roundTime*3/2) + t.estimateTransferTime()
+// computeMinTurn covers the time from a near member's promise to its Store, which follows the q-th reply.
+// A lossy link inflates quorumTime, so the lease limits its effect.
+func (t *ticket) computeMinTurn(quorumTime time.Duration) time.Duration {
+	return max(minTurn, t.roundTime*3/2, min(quorumTime*3/2, t.computeLease())) + t.estimateTransferTime()
 }
 
 func (t *ticket) recordPollDuration(duration time.Duration) {
