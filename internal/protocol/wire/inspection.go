@@ -1,7 +1,8 @@
 package wire
 
 // Inspection names a request by which an agent or an administrator's command can find that a server lacks
-// a version: a Summarize, List or Read (docs/protocol.md, "Lost disks"). The zero value names none.
+// a version: a Summarize, Sketch, List, Read or Prepare without IsRoutine (docs/protocol.md, "Inspections").
+// The zero value names none.
 type Inspection struct {
 	OpeningID uint64 // see DiskPosition
 	Number    uint64 // rises with each inspection; the opening itself has FirstInspectionNumber
