@@ -18,8 +18,9 @@ import (
 // Each pair of a workstation and a server has its own round trip of 2 to 30 ms, as in the harness.
 
 const (
-	hotValueBytes = 2048
-	slowRoundTrip = 400 * time.Millisecond
+	hotValueBytes   = 2048
+	slowRoundTrip   = 400 * time.Millisecond
+	restartInterval = 4 * time.Second
 )
 
 // hotWorkload is the load on one record of a group of ten. The rates are per second.
@@ -33,6 +34,7 @@ type hotWorkload struct {
 	isEdited                      bool
 	lie                           byzantine.Behavior // of one server, unless empty
 	hasPausedServer               bool
+	hasRestarts                   bool          // of another server in every fourth second
 	hasSlowServer                 bool          // its round trips are slowRoundTrip longer
 	isLocal                       bool          // divides the round trips by 20
 	serverMegabits                int           // per second; 0 for no limit
@@ -124,6 +126,12 @@ func (m *hotRecordModel) injectFaults() {
 	if paused := m.correct[0]; m.workload.hasPausedServer {
 		m.addRule(dropMessage, func(sent message) bool { return sent.server == paused })
 		m.correct = m.correct[1:]
+	}
+	for index := 0; m.workload.hasRestarts && time.Duration(index)*restartInterval < m.workload.duration; index++ {
+		m.schedule(time.Duration(index)*restartInterval, func() {
+			m.correct[index].crash(false)
+			m.schedule(time.Second/2, m.correct[index].start)
+		})
 	}
 	if m.workload.hasSlowServer {
 		for _, w := range slices.Concat(m.readers, m.writers) {
@@ -261,6 +269,7 @@ var hotWorkloads = []hotWorkload{
 		name: "mixed-faulty", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 10, editRate: 25,
 		lie: byzantine.Forge, hasPausedServer: true,
 	},
+	{name: "burst-with-restarts", duration: 12 * time.Second, clientCount: 40, readRate: 250, burstWriterCount: 20, hasPausedServer: true, hasRestarts: true},
 	{name: "burst", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100},
 	{
 		name: "burst-faulty", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100,

@@ -42,7 +42,7 @@ func (s *loadScript) startMixedWriters(w *workstation, r *record, callerCount in
 // startServerMaintenance runs it at the interval of a real server, which ends the turns that have expired.
 func (s *loadScript) startServerMaintenance() {
 	s.schedule(100*time.Millisecond, func() {
-		for _, server := range s.servers {
+		for _, server := range s.selectServers((*server).isRunning) {
 			server.handleError(server.replica.Maintain(s.now))
 		}
 		s.startServerMaintenance()
