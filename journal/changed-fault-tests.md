@@ -368,7 +368,7 @@ but not each deleted test. Every restored check passes, so none had hidden a bug
 | The helpers allow a gap between exports | Tests of other rules would be refused. | As strict. `coverage_test.go` tests the refusal. |
 | The expected failures of KB13 and KB14, and half of `TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload` | The same inputs must be refused. | Accepted. The inputs are ambiguous. |
 
-The open bugs writes-7 and gateway5-1 have **no expected failure**. That of gateway5-1 became a test of ballots, although the bug remains until the activation.
+The open bug gateway5-1 has **no expected failure**. Its test became a test of ballots, although the bug remains until the activation.
 
 ### The testers' scripts
 

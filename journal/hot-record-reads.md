@@ -77,5 +77,6 @@ The bursts ran on real processes before the last four rows. The two middle real 
 - **hot-1:** [a Put of an edited hot record](bugs/puts-of-an-edited-hot-record.md) takes 2.5 times as long as in 0.4.0.
 - `mass-casualty-edited` has a read p99 of 59 ms on real processes, and 35 to 40 ms in the model. The difference was not traced. The tickets' messages and CPU time are the likely cause.
 - A liar that answers a Prepare correctly and refuses the Store still costs an idle writer a third round, and costs the overlapping reads a second.
+- Beside a paused server, with another one restarting every 4 s, 20 writers give a read p99 of 388 ms in the model (`burst-with-restarts`), and 903 ms without pacing. The cause was not traced.
 - With a few near members and the others 140 ms away, writers preempted each other for a minute in one of 4,500 seeds. A turn's protection now follows the q-th member, up to a lease. For 18 concurrent Updates at 100 to 200 ms, that halved the preempted Stores in 24 seeds (72 to 39), but the slowest seed still took 17 s.
 - In one of 3,000 seeds, a client's own limit on concurrent operations delayed each Prepare beyond its ticket's lease, so no turn was ever used. Demoted tickets should now let other clients pass. Neither seed reproduces on a later commit.

@@ -106,16 +106,19 @@ func TestWithheldTableIsFetchedAndVerified(t *testing.T) {
 	}
 }
 
-// Members 0 and 1 lie. Member 2 holds a write with counter 2 of the earlier ballot, which members 5 to 8 still admit.
+// Members 0 and 1 lie. Member 2 holds a write of the earlier ballot, which members 5 to 8 still admit.
+// With counter 2, checkSupport also delays the result. With counter 1, only the exclusion rule does.
 func TestSharedBallotExcludesEveryHigherCounter(t *testing.T) {
-	f, prepare := startPrepare(t, PrepareOptions{AllowsShared: true})
-	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0), Counter: 2}, 2)
-	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0)}, 0, 1, 3, 4)
-	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(0, 0)}, 5, 6)
-	f.checkDone(false)
-	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0)}, 7)
-	if result := prepare.Result(); result.Ballot != makeBallot(2, 0) || result.Counter != 0 || result.Base.Rounds != 1 {
-		t.Errorf("result is %+v, expected the shared round 2 and counter 0 after one round", result)
+	for _, counter := range []uint64{1, 2} {
+		f, prepare := startPrepare(t, PrepareOptions{AllowsShared: true})
+		f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0), Counter: counter}, 2)
+		f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0)}, 0, 1, 3, 4)
+		f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(0, 0)}, 5, 6)
+		f.checkDone(false)
+		f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0)}, 7)
+		if result := prepare.Result(); result.Ballot != makeBallot(2, 0) || result.Counter != 0 || result.Base.Rounds != 1 {
+			t.Errorf("member 2 has counter %d: result is %+v, expected the shared round 2 and counter 0 after one round", counter, result)
+		}
 	}
 }
 
