@@ -89,7 +89,7 @@ Lines 1, 3 and 4 were run once more at f74c9fb with entries of 100 B, and the ra
 | Line | Figure |
 |---|---|
 | 3 | No failure without one of five regions. From 120 to 500 servers: ten copying epochs and 1.09 times the necessary copies, against 1.25. **From 240 to 1,000, only the plan and five epochs have run.** With 500,000 certificates, the last read of a quarantined workstation came after 0.04 s, and the next attempt 0.5 s later was refused, against 5. |
-| 4 | Met with uniform keys. **Missed with Zipf keys in one run, at 98.2%,** for [a reason that no protocol with these promises avoids](third-of-sites-down.md). The figures are in [Scale](../docs/scale.md#a-third-of-the-sites-down). |
+| 4 | Met with uniform keys. **Missed with Zipf keys in one run, at 98.2%,** for [a reason that no protocol with these promises avoids](third-of-sites-down.md). **Another never had five normal seconds in a row,** on a busy machine. The figures are in [Scale](../docs/scale.md#a-third-of-the-sites-down). |
 | 5 | **Not run.** [Two rehearsals](distributed-harness.md#results) were linearizable, and missed the latencies. |
 | 6 | **Not written,** because it needs line 5. |
 
