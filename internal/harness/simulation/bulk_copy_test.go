@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
@@ -295,4 +296,20 @@ func TestBatchesFitASlowLink(t *testing.T) {
 	s.network.timePerByte = linkDuration / (250 * 8)
 	s.measureRefill()
 	s.require(s.uploadCount < 250*11/10, "the agent uploaded %d copies of 250 records", s.uploadCount)
+}
+
+func TestRefillYieldsToClientsAtASharedBottleneck(t *testing.T) {
+	knownbug.ExpectFailure(t, "bulk-1", "a read during the refill took", func(t *testing.T) {
+		s := newBulkScript(t)
+		s.writeToAll()
+		s.installRecords(4096, s.servers[:10])
+		s.addBottleneck(1, func(m message) bool { return m.reply == nil })
+		wipeDisks(s.target)
+		s.startDefaultAgent()
+		s.waitUntil("the refill is half done", func() bool { return s.target.replica.Status().RecordCount > 2048 })
+		startedAt := s.now
+		s.waitForResult(s.startRead(s.addClient()))
+		duration := s.now - startedAt
+		s.require(duration < 100*time.Millisecond, "a read during the refill took %v, expected under 100ms", duration)
+	})
 }

@@ -1,0 +1,70 @@
+# Bulk copies
+
+## Problem
+
+A refill ran a read by vote for each record: ten Reads, three values and an Install, beside ten listings.
+A server with 3.3 million records got 6,000 a second from two agents, and an agent received 10 kB for each record of 2 KB. A new site's records all passed through the administrator's host.
+
+## What vouches for a copy
+
+| Option | Outcome |
+|---|---|
+| One source streams a range, and b others send one digest of it | Rejected on paper. One concurrent write or lost Commit spoils the whole range, which then needs a second mechanism. So does a source that omits records. |
+| One source streams a range, and b others send a digest of each record | Rejected on paper. It costs 32 bytes a record, but proves only that the copies are genuine. The catch-up must then compare the partition again, and a source can still omit records to force reads. |
+| The catch-up's own listings vouch, and values are fetched by ID | Chosen. A version already contains the digests of its value and table. The same page shows that the target is current, so a partition becomes active after one pass. No source can omit a record, and an interrupted refill resumes for free. |
+
+The first option survives as a compression: members send a digest of their page, and the page itself only if that differs.
+The safety argument is in [the manual](../docs/bulk-copies.md#why-it-is-safe).
+
+Only active members vouch. Recovering ones would probably be safe, as they are in a read, but they matter only in the first seconds after a power loss.
+
+## What each change gained
+
+"Site" is two wiped servers of 24 with 335,000 records of 2 KB, and one agent on one core. "Large" is one wiped server of ten with 3.3 million records of 16 bytes, and two agents on a core each.
+Agents are 20 ms away. These are single runs on ten cores; the manual has the repeated ones.
+
+| Change | Case | Records/s | Bytes received for each | Agent's CPU for each | Agent's memory |
+|---|---|---|---|---|---|
+| Release 0.5.0, with four agents | Site | 9,400 to 11,800 | 10,000 | 134 to 167 µs | 422 to 479 MiB |
+| Batches from one holder | Site | 21,400 | 3,260 | 38 µs | 1,580 MiB |
+| Each page is compared once instead of up to eleven times, and 16,384 records are listed at once instead of 131,072 | Site | 40,400 | 2,850 | 19 µs | 469 MiB |
+| Listings as digests | Site | 42,600 | 2,630 | 16 µs | 418 MiB |
+| The same, without and with digests | Large | Not comparable | 740 → 206 | 10.8 → 8.6 µs | 122 → 114 MiB |
+| A List sorts only its page's records, and compares IDs as integers | Large | 119,000 → 151,000 | 190 | 6 µs | 100 MiB |
+
+The second step's two parts were not timed separately. The fifth row ran while other work overloaded the host, so its rates, 79,000 without digests and 59,000 with them, say nothing.
+Sorting had taken 36% of a source's profile, and the last step lowered the sources' CPU time from 20 to 11 µs a record.
+
+A record of 2 KB needs about 2,200 bytes in each direction, so one agent on one core nearly fills 1 Gbit/s. Its profile is flat: SHA-256, AES, copying and garbage collection.
+Four agents are therefore three times as fast as one only where their links are the limit. Without a limit, the 2.2 s wait and the servers' six cores decide: 7.9 s against 6.8 s in one series.
+
+## Who copies ahead
+
+| Option | Outcome |
+|---|---|
+| The command copies, as before | 9,000 bytes in and 3,000 out for each record, through one host |
+| No copy ahead | The simplest, but each changed group would lack a member for the whole copy. |
+| An extra epoch announces the joins, and agents find them in the map | It doubles the epochs that 500,000 clients download. |
+| The command gives each agent a share over HTTP, and polls it | Chosen. The command receives 29 bytes for each record. |
+
+A quarantine never copied ahead, so its records already bypassed the administrator.
+
+## Wrong guesses
+
+- **Liars could force a read of every record by forging their listings.** A page was complete with five listings, of which two were theirs, and then too few sources agreed with any version.
+  The first simulated attack showed 5,410 Reads. The pager now waits for further listings while a missed record has no stable copy.
+- **The window took the fastest batch for its base delay.** A target that already has the copies answers without an fsync. Beside a 500 ms fsync the window then collapsed to 13 records a second.
+  The base is now measured again whenever the window is smallest.
+- **The limit on concurrent scans counted every listed record**, so a liar could have lowered it with invented ones. It counts those that b+1 members list.
+- **Six of the first 19 mutations survived their tests.** Mostly the copy during the 2.2 s wait had made the mistake, and the pass corrected it. The scripts now prevent early copies.
+  For the same reason every third seed refuses FetchBatch, so that the catch-up's read keeps its coverage.
+
+## Open
+
+**bulk-1.** The window accepts 500 ms of queueing, and knows nothing of clients. Where they share a saturated link or CPU with a refill, their reads wait in that queue.
+On ten cores for everything, the read p99 rose from 3 to 30 ms, and on an overloaded host from 6 to 736 ms, against 94 ms beside release 0.5.0's slower refill.
+A lower delay target would collapse on disks with uneven fsyncs. A better signal is the queueing delay that clients already report to servers, which a source could pass on in its replies.
+
+The cost to clients was measured only with all servers on one machine, where nine sources compute each listing's digest at the same moment.
+
+`settle` still has its own copy of the client's rule for inspections, in `admin/recovery/survey_inspections.go`. An agent's tasks still share one mutex. That was not the limit: one core copied 116,000 small records a second.
