@@ -169,7 +169,7 @@ var roundMutations = []Mutation{
 	{
 		Name: "prepare-needs-only-exclusions", File: "prepare_ballot.go",
 		Old: "ballot) < r.thresholds.WriteQuorum", New: "ballot) < r.thresholds.Exclusion",
-		Test: "TestPrepareNeedsThePromisesOfAWriteQuorum", NeedsSchedule: true,
+		Test: "TestLateAttemptNeedsThePromisesOfAWriteQuorum", NeedsSchedule: true,
 	},
 	{
 		Name: "divergent-rounds-stay-apart", File: "prepare_ballot.go",

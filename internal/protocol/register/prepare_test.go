@@ -36,6 +36,20 @@ func TestPrepareNeedsThePromisesOfAWriteQuorum(t *testing.T) {
 	}
 }
 
+// After the hedge delay of a late attempt, checkSupport accepts any members, so only findBallot requires q.
+func TestLateAttemptNeedsThePromisesOfAWriteQuorum(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{FailureCount: cautiousAttemptCount})
+	f.now += 2 * f.group.Plan.HedgeDelay
+	base := makeEdit(1, 1)
+	f.answer(wire.KindPrepare, makePromise(2, base), 0, 1, 2, 3, 4, 5)
+	f.answer(wire.KindPrepare, makePromise(9, base), 6)
+	f.checkDone(false)
+	f.answer(wire.KindPrepare, makePromise(2, base), 7)
+	if result := prepare.Result(); !result.IsPromised || result.Ballot != makeBallot(2, ownNonce) {
+		t.Errorf("result is %+v, expected a promise of round 2", result)
+	}
+}
+
 func TestOnlyMembersThatPromisedTheBallotExclude(t *testing.T) {
 	f, prepare := startPrepare(t, PrepareOptions{})
 	committed, pending := makeEdit(1, 1), makeEdit(2, 3)
