@@ -39,6 +39,7 @@ missed earlier, and a compaction moves old values past any position. So it needs
 - **Servers keep the 48-cell sketch current**, in 0.9 kB for each partition with at least 100 records. Computing one takes 0.4 ms for 4,900 records, or 0.3 s for a whole server.
 
 `maskstore-harness mutate` has twelve mutations of these rules. Random seeds catch two of them, and tests catch all. In the simulator, liars copy the target's sketch, invent differences, send cells that do not decode and claim any size.
+The final code passed 8,000 new seeds, with 890,000 sketches.
 
 ## Measurements
 
@@ -47,11 +48,12 @@ The machine's other cores were busy, most of all during the first row. The rows 
 
 | Code | Reboot of 60 s | Received by agents | Power loss | Received |
 |---|---|---|---|---|
-| Release 0.5.0 | 94.9 s | 2,778 MB | 16.7 s | 77 MB |
+| Release 0.5.0 | 94.9 s | 2,778 MB | 15.9, 16.7, 21.3 s | 26, 77, 370 MB |
 | With sketches, [the faster replay](replay-speed.md) and [batched copies](../docs/bulk-copies.md) | 9.1 s | 172 MB | 11.9 s | 12 MB |
-| Also with listings as digests, the kept sketch, and the two changes below | 6.8, 6.9, 7.3 s | 62, 62, 63 MB | 10.5, 11.4, 14.2 s | 4, 7, 28 MB |
+| Also with listings as digests, the kept sketch, and the two changes below | 6.8, 6.9, 7.3, 7.9 s | 62 to 64 MB | 10.5, 11.4, 11.8, 14.2 s | 4, 7, 7, 28 MB |
 
-The replay takes 3.7 s of the reboot and the fixed wait 2.2 s. The agents send another 22 MB.
+The replay takes 3.7 s of the reboot and the fixed wait 2.2 s. The agents send another 22 MB. From the start until the server is active, the read p99 was 25 to 33 ms, against 4.7 ms without a fault;
+the replay and the agents then compete with the other servers for the ten cores. In the first row it was 331 ms.
 
 In the second row, the copy during the wait had listed every partition when its deadline came, and had copied a sixth of the records. The first pass then listed them again.
 Now listed records may be copied for another 0.5 s. That alone made `TestLyingTargetDelaysNoOtherCatchUp` fail, at 4.2 s without a liar and 4.9 s with one, because the pass started its window from 8 records again.
