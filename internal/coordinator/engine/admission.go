@@ -79,7 +79,7 @@ func (s *scheduler) submit(o *Operation) {
 	case o.Deadline <= o.calledAt:
 		s.mutex.Unlock()
 		o.fail(errExpired)
-	case !s.deadlines.isFeasible(o.calledAt, o.Deadline):
+	case !s.isFeasibleLocked(o.calledAt, o):
 		s.mutex.Unlock()
 		o.fail(errTooLate)
 	default:
@@ -169,7 +169,7 @@ func (s *scheduler) checkQueueTime(now time.Duration, o *Operation) error {
 	switch queueTime := now - o.calledAt; {
 	case queueTime > maxQueueTime && 1+len(s.queue) > s.freeSlotCount-1:
 		return errNoSlot
-	case queueTime > o.Deadline-now || !s.deadlines.isFeasible(now, o.Deadline):
+	case queueTime > o.Deadline-now || !s.isFeasibleLocked(now, o):
 		return errTooLate
 	}
 	return nil

@@ -67,3 +67,11 @@ func TestRefusalForLackOfTimeReportsOverload(t *testing.T) {
 	requireErrors(t, f.waitFor(f.startRead(time.Millisecond)), context.DeadlineExceeded)
 	requireErrors(t, f.waitFor(f.startRead(time.Millisecond)), context.DeadlineExceeded, register.ErrOverloaded)
 }
+
+func TestFilterAdmitsTheSecondRoundOfAWrite(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	f.scheduler.deadlines = deadlineFilter{serviceTime: time.Second, enabledUntil: f.now + time.Second, longestTimeout: DefaultTimeout}
+	read, store := f.startRead(100*time.Millisecond), f.startWrite(100*time.Millisecond)
+	requireErrors(t, f.waitFor(read), register.ErrOverloaded)
+	requireEqual(t, "error of the Store", f.waitFor(store), nil)
+}

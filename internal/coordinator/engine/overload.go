@@ -43,6 +43,19 @@ func (f *deadlineFilter) isFeasible(now, deadline time.Duration) bool {
 	return timeout > 0
 }
 
+// isFeasibleLocked exempts a Store, because the filter has admitted its write before the first round.
+func (s *scheduler) isFeasibleLocked(now time.Duration, o *Operation) bool {
+	return o.Store != nil || s.deadlines.isFeasible(now, o.Deadline)
+}
+
+// estimateCallTime returns the time that a call needs if j takes duration. A Store is the second of two rounds.
+func (j *job) estimateCallTime(duration time.Duration) time.Duration {
+	if j.storeOptions != nil {
+		return 2 * duration
+	}
+	return duration
+}
+
 // addHeadroom is needed because the operations of a saturated client all take about equally long.
 // Without it, a slight underestimate lets nearly all of them expire.
 func addHeadroom(duration time.Duration) time.Duration { return duration * 3 / 2 }

@@ -57,9 +57,13 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 	options.FailureCount = c.contention.failureCount
 	options.TicketID = c.ticket.id
 	options.MinTurn = c.ticket.computeMinTurn(c.contention.roundTime)
+	previousState := c.ticket.state
 	c.beginTurn()
 	c.contention.attemptStartedAt = c.env.Now()
 	prepared, err := runStep(c, c.env.Prepare, options)
+	if errors.Is(err, register.ErrOverloaded) {
+		c.ticket.state = previousState // No member has seen the Prepare, and a release would make refusals expensive.
+	}
 	if err != nil {
 		return prepared, err
 	}
