@@ -27,6 +27,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Patches](patches.md)
 - [Conditional writes](conditional-writes.md) (**superseded** by [ballots.md](ballots.md))
 - [Wrong answers that no rule can prevent](fault-model-limits.md)
+- [What a read costs while its record is written continuously](hot-record-reads.md)
 
 ## Client and transport
 
@@ -60,11 +61,13 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Daemons and their environment](daemon-environment.md)
 - [Assumptions about Linux and its file systems](operating-system-assumptions.md)
 - [One state machine for a partition, and one message for each command](partition-lifecycle.md)
+- [A faster replay at the start](replay-speed.md)
+- [The server's CPU time and capacity](server-speed.md)
 
 ## Repair and recovery
 
 - [Catch-up: structure and source rules](catch-up.md)
-- [A catch-up that costs in proportion to what differs](catch-up-cost.md)
+- [A catch-up that costs in proportion to what differs](catch-up-cost.md) (**superseded** by [catch-up-sketches.md](catch-up-sketches.md))
 - [How repair agents divide the work](agents-divide-the-work.md)
 - [A restarted server admits an agent on other servers' endorsements](agent-endorsements.md)
 - [What a server that keeps losing its disk may cost](refill-priority.md)
@@ -76,6 +79,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Settling an ID that may be an auxiliary register](settle-and-auxiliary-registers.md) (**superseded** by [ballots.md](ballots.md))
 - [Generations, suspensions and minimum epochs](generations.md)
 - [A membership change that overlaps a recovery](copy-ahead-after-recovery.md)
+- [Bulk copies](bulk-copies.md)
+- [Sketches: a catch-up that costs what was missed](catch-up-sketches.md)
 
 ## Membership and security
 
@@ -121,7 +126,6 @@ An entry describes the code at the time of its decision. [The manual](../README.
 
 - [Fixtures of release 0.2.0, and clients of two releases](release-fixtures.md)
 - [Deleting the code for programs before 0.4.0](programs-before-0.4.0.md)
-- [Unfinished changes](unfinished-changes.md)
 - [Deleting the write protocol of release 0.4.0](deleting-the-old-protocol.md)
 
 ## Test methods
@@ -152,6 +156,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Release 0.1.0 on separate machines](figures-0.1.0-scale.md)
 - [The contract at 0.2.0](figures-0.2.0-scale.md)
 - [The campaigns of 0.2.0](simulation-campaigns.md)
+- [A third of the sites down](third-of-sites-down.md)
 
 ## Reviews and independent checks
 
