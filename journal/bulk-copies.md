@@ -36,7 +36,7 @@ The second step's two parts were not timed separately. The fifth row ran while o
 Sorting had taken 36% of a source's profile, and the last step lowered the sources' CPU time from 20 to 11 µs a record.
 
 A record of 2 KB needs about 2,200 bytes in each direction, so one agent on one core nearly fills 1 Gbit/s. Its profile is flat: SHA-256, AES, copying and garbage collection.
-Four agents are therefore three times as fast as one only where their links are the limit. Without a limit, the 2.2 s wait and the servers' six cores decide: 7.9 s against 6.8 s in one series.
+Four agents are therefore three times as fast as one only where their links are the limit. Without a limit, the 2.2 s wait and the servers' six cores decide: 7.9 s against 6.8 s in one series, and 9.8 s against 5.9 s in another.
 
 ## Who copies ahead
 
