@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -31,6 +32,7 @@ type storeTest func(ctx context.Context, t *testing.T, openStore func() *Store)
 func TestStore(t *testing.T) {
 	runStoreTests(t, devcluster.Options{PartitionCount: 16}, map[string]storeTest{
 		"GrownValueIsReadOnlyWithMemory":    testGrownValueIsReadOnlyWithMemory,
+		"RegisterReadsAsNeverWritten":       testRegisterReadsAsNeverWritten,
 		"LargestValueIsStored":              testLargestValueIsStored,
 		"ValueUnderAnUnknownKeyIsCompleted": testValueUnderAnUnknownKeyIsCompleted,
 	})
@@ -85,6 +87,21 @@ func testValueUnderAnUnknownKeyIsCompleted(ctx context.Context, t *testing.T, op
 	}
 	if record, err := store.Read(ctx, plaintext.Key); record.Version != decided || !errors.Is(err, ErrUndecryptable) {
 		t.Errorf("Read returned version %v and %v, expected %v and %v", record.Version, err, decided, ErrUndecryptable)
+	}
+}
+
+func testRegisterReadsAsNeverWritten(ctx context.Context, t *testing.T, openStore func() *Store) {
+	store := openStore()
+	record := store.keyring.GetRecordID("has a register")
+	id := auxiliary.GetLogID(record, 1)
+	version, value := auxiliary.NewFence(record, id, 1)
+	version.RecordBallot = must(store.coordinator.Prepare(ctx, id, register.PrepareOptions{Minimum: wire.RecordBallot{Nonce: 1}})).Ballot
+	clusterMap := store.coordinator.Map()
+	for _, server := range clusterMap.Servers {
+		must(store.coordinator.Call(ctx, server, &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: id, Version: version, Value: value}))
+	}
+	if actual, err := store.ReadByID(ctx, id); err != nil || !actual.Version.IsZero() {
+		t.Errorf("ReadByID returned version %v and %v, expected no record", actual.Version, err)
 	}
 }
 
