@@ -100,7 +100,7 @@ An edit after the check is not noticed. No check could prevent that, because a c
 
 Three more mixed charts were found and fixed, each with a test:
 
-- A blocked patient that the next map omitted kept its claim, and the map gave that chart to another patient. One command confirmed both lines, although neither showed the other (seed 2001785 of `TestNoSourceMixesItsPatientsWithoutResources`). That is now refused.
+- A blocked patient that the next map omitted kept its claim, and the map gave that chart to another patient. One command confirmed both lines, although neither showed the other (seed 2001785 of `TestNoSourceMixesItsPatientsWithoutResources`). Refusing only that was not enough: in three more seeds of 13,000, the other patient was already bound. Now no confirmation gives a chart a second, unrelated patient of its source.
 - A killed import stored a binding before the chart had admitted it. Another source took the chart, and the undo of the run that was then blocked bound the patient without a verdict (seed 1008753, one in about 19,750). An undo now returns only former members.
 - A restore returned the entries of an undone patient without a `Patient`, and another patient of its source then took the chart (seed 245 of `TestNoSourceMixesItsPatientsWithoutResources`). Restore now refuses those lists. Blocking the successor instead also blocked correct maps (seed 24 of the operator model).
 

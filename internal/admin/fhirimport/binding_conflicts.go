@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
@@ -93,12 +94,8 @@ func groupConfirmations(resolutions map[merge.Conflict]merge.Resolution) map[str
 // checkConfirmations refuses a confirmation after which entries would be in no chart, or in another person's.
 func (s *bindingStage) checkConfirmations() error {
 	slices.SortFunc(s.confirmed, func(a, b verdict) int { return cmp.Compare(a.State.ChartID, b.State.ChartID) })
-	for index, confirmed := range s.confirmed {
+	for _, confirmed := range s.confirmed {
 		key := chart.FormatPatientKey(confirmed.State.ChartID)
-		if index > 0 && confirmed.competesWith(s.confirmed[index-1]) {
-			return fmt.Errorf("%w: the lines confirm two patients for %s, and the patient map does not join them; give "+
-				"one of them another chart in the map, unbind it, or add same_as", ErrConfirmation, key)
-		}
 		if s.blocked.hasChart(confirmed.State.ChartID) {
 			return fmt.Errorf("%w: %s stays blocked, because another patient of the source has a conflict about that "+
 				"chart, or the export precedes the confirmed name; resolve both patients together, with the newest export",
@@ -113,14 +110,25 @@ func (s *bindingStage) checkConfirmations() error {
 			}
 		}
 	}
-	return nil
+	return s.checkRivals()
 }
 
-// competesWith reports whether two patients of a source have one chart, although no same_as joins them.
-// No patient map has such rows, but a patient that the map omits keeps its last claim.
-func (v verdict) competesWith(other verdict) bool {
-	isJoined := cmp.Or(v.State.SameAs, v.Patient) == cmp.Or(other.State.SameAs, other.Patient)
-	return v.State.ChartID == other.State.ChartID && !isJoined
+// rival is another patient of the source in the chart of a confirmation, whom neither same_as nor a Patient identifies
+// with the confirmed one. No patient map has such rows, but a patient that the map omits keeps its claim and its binding.
+type rival struct {
+	patient fhir.SourcePatient
+	chartID string
+}
+
+// checkRivals refuses a confirmation unless its rivals leave the chart in this command.
+func (s *bindingStage) checkRivals() error {
+	for _, other := range s.rivals {
+		if leaving := s.leavers[other.patient]; leaving == nil || !slices.Contains(leaving.State.FormerChartIDs, other.chartID) {
+			return fmt.Errorf("%w: Patient/%s would have two patients of the source, and the patient map does not join "+
+				"them; give one of them another chart in the map, unbind it, or add same_as", ErrConfirmation, other.chartID)
+		}
+	}
+	return nil
 }
 
 // reportBindingConflicts reports the conflicts that the bindings have after the command.

@@ -38,6 +38,7 @@ type bindingStage struct {
 	conflictShards plan.ShardSet                  // those that have a binding with a conflict
 	unbindRequests map[fhir.SourcePatient]string  // the importRun.unboundIDs that were not found yet
 	confirmed      []verdict                      // of the confirmations that have applied
+	rivals         []rival                        // of those confirmations
 	leavers        map[fhir.SourcePatient]*leaver // the patients whose entries leave their former charts
 	// reassignedCharts has the IDs of the charts from which the command moves a patient, or that get another person.
 	reassignedCharts map[string]bool

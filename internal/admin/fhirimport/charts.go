@@ -124,6 +124,12 @@ func (s *bindingStage) decideRequest(charts *chartShard, request chartRequest) e
 	if !state.IsBlocked() && !state.Equal(previous) && slices.Contains(confirmations, state.ConfirmedDigest) {
 		s.stageMutex.Lock()
 		s.confirmed = append(s.confirmed, request.Verdict)
+		if previous.ChartID != request.ChartID {
+			target := charts.Charts[request.ChartID]
+			for _, patient := range target.ListRivals(identity.MemberID{Source: s.source.Name, Patient: request.Verdict.Patient}, state) {
+				s.rivals = append(s.rivals, rival{patient: patient, chartID: request.ChartID})
+			}
+		}
 		s.stageMutex.Unlock()
 		if charts.Charts[request.ChartID].ReassignedAt != reassignedAt {
 			s.addReassignedCharts(request.ChartID)

@@ -113,7 +113,7 @@ func (c *Chart) checkApplicant(request Request) Objection {
 	switch {
 	case c.hasStranger(person, listed, bound):
 		return OtherPerson
-	case isMatch && c.hasOtherPatient(request):
+	case isMatch && len(c.ListRivals(request.MemberID, request.State)) > 0:
 		return OtherPatient
 	case isMatch:
 		return NoObjection
@@ -189,9 +189,14 @@ func (c *Chart) listOtherPatients(request Request) []Member {
 	})
 }
 
-// hasOtherPatient reports whether one of listOtherPatients is bound.
-func (c *Chart) hasOtherPatient(request Request) bool {
-	return slices.ContainsFunc(c.listOtherPatients(request), func(member Member) bool { return !member.IsFormer })
+// ListRivals returns those of listOtherPatients that are bound.
+func (c *Chart) ListRivals(id MemberID, state State) (patients []fhir.SourcePatient) {
+	for _, member := range c.listOtherPatients(Request{MemberID: id, State: state}) {
+		if !member.IsFormer {
+			patients = append(patients, member.Patient)
+		}
+	}
+	return patients
 }
 
 // listPersons returns the persons of the members other than excluded and its duplicates.
