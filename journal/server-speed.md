@@ -67,6 +67,14 @@ The first threshold, 64 within 20 ms, lay exactly at the 64 clients of the compa
 The group commit waits for eight expected Stores instead of a fixed 5 ms. A server with many writes thus keeps the interval of 1 ms.
 The price at 16,500/s is 0.8 ms at the median read and 4 ms at the median write. The round trips between sites are 2 to 30 ms.
 
+Pacing costs a hot record's reads 1 to 3 ms at the p99. These are three alternated runs of `mass-casualty` on B, shortened to 12 s. The host disturbed the second run without pacing.
+
+| | Never busy | Paced |
+|---|---|---|
+| Read p99 of the hot record, ms | 38.4, 192, 33.3 | 39.3, 37.6, 36.6 |
+| Its write p99, ms | 170, 284, 168 | 173, 173, 171 |
+| Server µs per operation | 1,371, 1,315, 1,345 | 833, 827, 768 |
+
 ## The prototype's p99
 
 The prototype had a read p99 of 4 to 63 ms, against about 4 without it. The guess was that its raw system calls delayed garbage collection in the server. That was wrong:
@@ -107,7 +115,18 @@ The first version lost a wakeup: `EPOLL_CTL_MOD` signals nothing if the socket i
 | A large heap at every load | 478, 503, 461 µs against 420, 447, 442. So the heap grows only above six collections a second. |
 | A session cache of 16,384 | 394, 441, 403 µs, but only because the scenario has 1,000 clients. 500,000 would need 1.5 GB on each server. |
 | ChaCha20-Poly1305 for sessions, which needs no key schedule | Saturated 160, 161 against 138, 156 thousand; 28, 25 against 30, 27 µs at 16,500/s. A miss takes 0.9 instead of 1.8 µs and 64 instead of 2,750 bytes, but a hit 0.9 instead of 0.3 µs. Servers would need both ciphers, and new clients could not use old servers. |
+| Group commits 4 ms apart while clients report over 5 ms of queueing | `peak`, B: 161, 155, 184 against 137, 149, 176 thousand operations/s, at 80, 77, 73 against 89, 77, 75 µs of server CPU. With 4 ms at every load: 73, 75, 65 against 81, 77, 73 µs. Promising, but within the noise. |
 | Move reads to goroutines from 40 µs instead of 200 | With nine tenths of the log evicted, on one core: read p99 7 and 11 against 15 ms, for 20% more CPU |
+
+## Overload
+
+At twice the peak of separate workstations, 120 to 134% of the peak succeeds, but only about a fifth of its writes ([figures](../docs/performance.md#overload)).
+Those runs included the 4 ms group commits of the table above. Admission restrains only a dominant record or client, so an even load queues until requests expire.
+Half of the requests then move to TLS, because their clients have 32 outstanding.
+
+Shedding was designed and not built. A refusal saves little, because most of a read's cost is its datagrams and its session. Random drops would starve writes too, which need eight members twice.
+All servers could drop the same clients before decrypting, by a hash of the source address that rotates with the wall clock. But those clients repeat their requests
+until their deadline, and then bypass the rule over TLS. So a fix must also make clients give up early.
 
 ## Remaining distance
 
@@ -129,6 +148,9 @@ The profile of `workstations` on B is flat:
 
 Reaching 0.4 needs another 28%. ChaCha20, polls every 2 ms and group commits every 8 ms might give that together, but the second costs the read p99 its target.
 Fewer packets for each operation, now about 29, would lower every row.
+
+On the TLS path, the profile of a scaled-down `peak` is flat too: 20% group commits, 13% writing replies, 13% lookups, 9% Stores, 8% compaction and other maintenance.
+Nothing here changed it measurably. Three alternated runs put its servers at about 71 µs per operation, against 55 for release 0.4.0. The cause of that difference was not isolated.
 
 A value cache and a log with `O_DIRECT` were not built. Their prototypes saved 6% in `workstations`. With nine tenths of the log evicted, a request costs 1.6 times as much
 ([figures](../docs/performance.md#one-server)), and a cache of the process's own would take that memory from the page cache, which already holds the values.
