@@ -408,6 +408,31 @@ Nobody else has checked its two restorations.
 | The harness's liars (24f4fac9) | They lie before their first activation. | Stricter |
 | The gateway's limits (da2d9f8c, 18339d08, 97ec06c6, af8fbc80) | Reservations name a token, the tests' total grows by the 8 MiB of a new class, and two tests moved. | As strict. The shared part is the same. |
 
+### Changes around and after release 0.5.0
+
+A further model-run reviewer, which had written none of them, read these changes, up to 1e512699. It did not review the deletion of the old protocol, or the tests of sketches, commands and the replay.
+Nobody else has checked its two additions.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing` (91f88190) | It refuses FetchBatch, so that the agent still reads the record. | As strict. It still fails under `incomplete-member-is-a-source`. |
+| The counts of copies in the tests of agents and of the refill budget; `TestSettleWithAStoppedClockCountsNoLostCopy` (91f88190) | They count or refuse each copy of a batch too. | As strict |
+| The removal's scripts (70af7d6c) | The reader learns the inspections first, and two tests are new. | Stricter |
+| `TestWritersWithOneFrozenClockGetDistinctVersions` (02a95850) | 200 writers may have 20 counters, where the lowest two had to be equal. | Stricter as a premise. The check of distinct versions is unchanged. |
+| `TestWriteIgnoresInflatedCounters` (c34f3878) | A tick precedes the result. | **Weaker. Restored.** The new wait alone could have kept the Query from ending with six replies, so a tick now precedes that check too. |
+| `TestOnlyMembersThatPromisedTheBallotExclude` (c34f3878) | The same | As strict. It still fails under `unpromised-page-excludes`. |
+| The plan's windows (c34f3878, bf5d9a8c) | Other exact values, and two further cases | They follow the new design, and no tolerance is wider. A plan affects no result. |
+| `TestSharedBallotExcludesEveryHigherCounter` (95965339); the nonces of fragments (c88546ab); the names in mutations (2e840b6b) | Further cases | Stricter |
+| `TestFlatStoreKeepsTheInspectionsOfItsStart` (72f25592) | The peers learn the inspection from replies, and no longer from the test. | Accepted by reading; the assertion is unchanged. **No mutation names it.** |
+| `FuzzOpen` (568a6674) | It compares no bytes if the plaintext is sealed compressed. | **Weaker. Restored** as far as it can be: every plaintext must survive another Seal and Open, and a seed is compressible. |
+| The entries of the patch benchmarks (568a6674) | Random text instead of one letter | As strict. It keeps their stored sizes. |
+| `GrownValueIsReadOnlyWithMemory` (06bf6716) | Its two cases have a fixed order. | As strict. The later checks need the large value, so the other order was the test's own bug. |
+| The import's models and `undoRun` (eaeff79a, f1dfd670) | Their operators declare every chart reviewed. | Accepted. That keeps the moves that the models covered. **Only the histories test the new refusal.** The histories also check for empty lists after every write, which is stricter. |
+| A history of first claims (9b49fea9) | A confirmation is refused until the former patient is unbound. | Stricter. It ends in the same state. |
+| `TestAntiEntropyPacesEachServerAndReportsItsBacklog` (945ea40d) | The earlier reviewer's restoration | Confirmed: the limit is exact, and the count covers only the interval. |
+| `checkEvictedOutcomes` (945ea40d) | The earlier reviewer's other restoration | Confirmed: a request counts as applied only if a chain of Stores leads from its value to one that has taken effect. |
+| Other changed lines in the tests of the transports, the queue, the collector, history and erasure | Renamed fields, new parameters and messages | As strict |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:

@@ -120,6 +120,7 @@ func FuzzOpen(f *testing.F) {
 	version, authentic := keyring.SealWithNonce(record, 7, 9, examplePlaintext, [24]byte{3})
 	f.Add(authentic)
 	f.Add([]byte("\x01\x00\x01\x01\x00\x01kwpvalue"))
+	f.Add(append([]byte("\x01\x00\x01\x01\x00\x01kwp["), make([]byte, 2*minCompressedValueBytes)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if _, err := keyring.Open(record, version, input); (err == nil) != bytes.Equal(input, authentic) {
 			t.Fatalf("Open of %x returned %v", input, err)
@@ -128,9 +129,12 @@ func FuzzOpen(f *testing.F) {
 		header := slices.Clone(authentic[:headerBytes])
 		stored := keyring.valueKeys.Load().active.Seal(header, authentic[nonceOffset:headerBytes], input, appendAssociatedData(nil, header, record, version))
 		if plaintext, err := keyring.Open(record, version, stored); err == nil {
-			_, resealed := keyring.SealWithNonce(record, 7, 9, plaintext, [24]byte{3})
+			resealedVersion, resealed := keyring.SealWithNonce(record, 7, 9, plaintext, [24]byte{3})
 			if resealed[0] == plainFormat && !bytes.Equal(resealed, stored) {
 				t.Fatalf("plaintext %x decodes to %+v, which encodes differently", input, plaintext)
+			}
+			if reopened, err := keyring.Open(record, resealedVersion, resealed); err != nil || !reflect.DeepEqual(reopened, plaintext) {
+				t.Fatalf("plaintext %x decodes to %+v, and after another Seal to %+v, %v", input, plaintext, reopened, err)
 			}
 		}
 	})

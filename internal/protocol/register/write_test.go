@@ -38,6 +38,7 @@ func TestWriteIgnoresInflatedCounters(t *testing.T) {
 	f, prepare := startQuery(t, PrepareOptions{})
 	f.answer(wire.KindQuery, makeQueryReply(math.MaxUint64), 0, 1)
 	f.answer(wire.KindQuery, makeQueryReply(1), 2, 3, 4, 5)
+	f.tick() // No wait may be what delays the result.
 	f.checkDone(false)
 	f.answer(wire.KindQuery, makeQueryReply(1), 6)
 	f.tick() // The two other members do not answer.
