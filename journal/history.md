@@ -35,6 +35,16 @@ Only the third was built. [The manual](../docs/history.md) describes it.
 
 Not built: a scan of the versions that precede an archive's first start, and a list of the reads that b or fewer servers report.
 
+## What the first tester found
+
+[The tester](independent-check-history.md) found these faults within minutes, and each is fixed.
+
+- `revert` removed another client's patch, if that was the only one which the suspect had applied in its turn. I had read a single foreign author as a thief's false name.
+- `revert --since` undid earlier edits after a restart of the archive, which had indexed the replayed journal under the time of the restart. Writes now have the servers' time, and one without a time is a conflict.
+- An erasure spared a failed write, whose ETag was above the tombstone's. I had assumed that ETags order all versions, but they order only those that took effect. It now destroys every value but the tombstone's.
+- `audit --since` omitted a read that repeated one from just before that time. The list now begins a minute earlier.
+- A history of 60 values of 1 MB timed out, because each page waited for the journals.
+
 ## Checks
 
 `TestEveryAcknowledgedWriteIsConfirmedOrInAGap` runs the tally and the coverage under crashes, silences and restarts of the archive. Six rules were broken by hand, and a test failed for each.

@@ -51,7 +51,7 @@ type ActivityQuery struct {
 // Event is a read, an announcement or a write.
 type Event struct {
 	Index    Index         `json:"index"`
-	Time     time.Time     `json:"time"` // of its confirmation
+	Time     time.Time     `json:"time"` // of a write on the servers, if that is known, and otherwise of its confirmation
 	ClientID string        `json:"client_id"`
 	Record   wire.RecordID `json:"record"`
 	ETag     wire.Version  `json:"etag,omitzero"` // of a write

@@ -23,9 +23,12 @@ type Query struct {
 	// Highest is the highest ETag to return.
 	Highest wire.Version `json:"highest"`
 	Limit   int          `json:"limit"`
+	// IsContinuation asks for an answer at once, without Covered.
+	IsContinuation bool `json:"is_continuation,omitempty"`
 }
 
-// Erasure makes an archive destroy a record's values below an ETag, and never store them again.
+// Erasure makes an archive destroy all values of a record but that of Below, and never store those or lower ones again.
+// A failed write can have a higher ETag than the version that has excluded it.
 type Erasure struct {
 	Record wire.RecordID `json:"record"`
 	Below  wire.Version  `json:"below"`

@@ -29,6 +29,7 @@ type HistoryRequest struct {
 	// Before, unless zero, selects the versions below it. Pass the Next of a History to continue that.
 	Before wire.Version
 	// Limit is the most versions to return, up to 1,000. The default is 100.
+	// A call returns fewer, and sets Next, once it has used a third of its time.
 	Limit int
 }
 
@@ -113,6 +114,8 @@ func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request Histo
 		query.Highest = getETagBelow(request.Before)
 	}
 	isCurrentSelected := !current.Version.IsZero() && !query.Highest.Less(current.Version)
+	deadline, _ := ctx.Deadline()
+	lastPageAt := time.Now().Add(time.Until(deadline) / 3) // Large values make the list shorter instead of late.
 	var result History
 	for pageCount, hasMore := 0, true; hasMore && len(result.Entries) <= maxCount; pageCount++ {
 		query.Limit = maxCount + 1 - len(result.Entries) // The further entry shows whether the last one's base is there.
@@ -133,6 +136,10 @@ func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request Histo
 			query.Highest = getETagBelow(archived.ETag)
 		}
 		hasMore = page.HasMore
+		query.IsContinuation = true
+		if hasMore && len(result.Entries) > 1 && time.Now().After(lastPageAt) {
+			maxCount = min(maxCount, len(result.Entries)-1)
+		}
 	}
 	if isCurrentSelected {
 		result.Entries = addCurrentVersion(result.Entries, current, err == nil)

@@ -67,19 +67,20 @@ func (s suspicion) isReverted(entries []records.HistoryEntry) bool {
 	})
 }
 
-// isSolelyByClient is false for a batch, which has other clients' patches, and for a version whose authors are unknown.
+// isSolelyByClient is false for a version with another client's patch, even as its only one, and for a version whose authors are unknown.
 func (s suspicion) isSolelyByClient(entry records.HistoryEntry) bool {
 	isVerified := s.actions[entry.Version.String()] == ActionWrite && entry.IsWriterVerified && entry.Writer == s.clientID
-	hasOtherAuthor := len(entry.Authors) > 1 && slices.ContainsFunc(entry.Authors, func(author records.Author) bool {
+	hasOtherAuthor := slices.ContainsFunc(entry.Authors, func(author records.Author) bool {
 		return author.Client != s.clientID
 	})
 	hasKnownAuthors := len(entry.Authors) > 0 || entry.Effect == records.EffectReplaced || entry.Content == records.ContentUndecryptable
-	return isVerified && hasKnownAuthors && !hasOtherAuthor && !entry.HasOmittedAuthors
+	// A version without a time may precede the period to revert.
+	return isVerified && !entry.Time.IsZero() && hasKnownAuthors && !hasOtherAuthor && !entry.HasOmittedAuthors
 }
 
 // planRevert restores a version only if all later ones are the client's alone. found has every
 // listed version and, unless its Next is zero, an unlisted one below them.
-func (s suspicion) planRevert(found records.History) plan {
+func (s suspicion) planRevert(current wire.Version, found records.History) plan {
 	entries := found.Entries
 	if s.isReverted(entries) {
 		return plan{outcome: OutcomeAlreadyReverted}
@@ -95,7 +96,9 @@ func (s suspicion) planRevert(found records.History) plan {
 	if len(earlier) > 0 && s.isListed(earlier[0]) {
 		return newConflict("a version is unverified, has other authors too, or is not kept")
 	}
-	if ownCount == 0 || slices.ContainsFunc(earlier, s.isListed) {
+	// After a recovery from lost disks, the current version can be below the lost ones.
+	isCurrent := func(entry records.HistoryEntry) bool { return entry.Version == current }
+	if !slices.ContainsFunc(own, isCurrent) || slices.ContainsFunc(earlier, s.isListed) {
 		return newConflict("another client has written after the change")
 	}
 	result := plan{outcome: OutcomeDeleted}

@@ -17,7 +17,7 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 		change   change
 	}{
 		"unchanged": {OutcomeRestored, func(_, _ *records.HistoryEntry, _ *records.History, _ *suspicion) {}},
-		"under a clinician's name": {OutcomeRestored, func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) {
+		"only another's patch": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) {
 			own.Authors = []records.Author{{Client: "ward"}}
 		}},
 		"junk": {OutcomeRestored, func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) {
@@ -39,6 +39,11 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 			own.IsWriterVerified = false
 			s.actions[own.Version.String()] = ActionUnverifiedWrite
 		}},
+		"unknown time": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) { own.Time = time.Time{} }},
+		"lost in a recovery": {OutcomeConflict, func(own, earlier *records.HistoryEntry, _ *records.History, s *suspicion) {
+			own.Version.Counter, earlier.Version.Counter = 9, 8
+			s.actions[own.Version.String()] = ActionWrite
+		}},
 		"announcement": {OutcomeConflict, func(_, _ *records.HistoryEntry, _ *records.History, s *suspicion) { s.hasAnnouncement = true }},
 		"missing base": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) { own.IsBaseMissing = true }},
 		"erased earlier value": {OutcomeConflict, func(_, earlier *records.HistoryEntry, _ *records.History, _ *suspicion) {
@@ -47,7 +52,7 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 		"uncertain earlier version": {OutcomeConflict, func(_, earlier *records.HistoryEntry, _ *records.History, _ *suspicion) {
 			earlier.Effect = records.EffectUncertain
 		}},
-		"imitated revert": {OutcomeRestored, func(own, _ *records.HistoryEntry, _ *records.History, s *suspicion) {
+		"imitated revert": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, s *suspicion) {
 			own.Authors = []records.Author{{Client: "admin", Actor: s.formatRevertActor("")}}
 		}},
 	} {
@@ -60,7 +65,7 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 		}
 		s := suspicion{clientID: "stolen", adminID: "admin", actions: map[string]Action{found.Entries[0].Version.String(): ActionWrite}}
 		c.change(&found.Entries[0], &found.Entries[1], &found, &s)
-		if p := s.planRevert(found); p.outcome != c.expected || (p.outcome == OutcomeRestored && p.target.Writer != "ward") {
+		if p := s.planRevert(wire.Version{Counter: 2}, found); p.outcome != c.expected || (p.outcome == OutcomeRestored && p.target.Writer != "ward") {
 			t.Errorf("%s: the plan is %+v, expected %s", name, p, c.expected)
 		}
 	}

@@ -111,7 +111,7 @@ func revertRecord(ctx context.Context, store *records.Store, id wire.RecordID, s
 	if err != nil {
 		return RevertedRecord{}, err
 	}
-	p := s.planRevert(found)
+	p := s.planRevert(current.Version, found)
 	result := RevertedRecord{Record: id, Key: current.Key, Outcome: p.outcome, Detail: p.reason}
 	restored := envelope.Plaintext{Key: current.Key, Deleted: true}
 	if p.outcome == OutcomeRestored {

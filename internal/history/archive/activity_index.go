@@ -74,7 +74,7 @@ func (d database) readActivity(query history.ActivityQuery, firstDay, now time.T
 	defer func() { err = errors.Join(err, keys.Close()) }()
 	for ; len(query.Subjects) > 0; query.Subjects, query.Cursor = query.Subjects[1:], nil {
 		subject := query.Subjects[0]
-		for at := firstDay.Truncate(day); !at.After(now); at = at.Add(day) {
+		for at := firstDay.Add(-history.RepetitionPeriod).Truncate(day); !at.After(now); at = at.Add(day) {
 			prefix := encodeActivityPrefix(at, subject)
 			start := slices.MaxFunc([][]byte{prefix, query.Cursor}, bytes.Compare)
 			for keys.SeekGE(start); keys.Valid() && bytes.HasPrefix(keys.Key(), prefix); keys.Next() {
@@ -84,11 +84,11 @@ func (d database) readActivity(query history.ActivityQuery, firstDay, now time.T
 					return activity, nil
 				}
 				event := decodeEvent(subject, keys.Key()[len(prefix):])
-				isOutdated, err := d.hasGotSender(event)
+				isSelected, err := d.selectEvent(&event, query.Since)
 				if err != nil {
 					return activity, err
 				}
-				if !isOutdated && !event.Time.Before(query.Since) {
+				if isSelected {
 					activity.Events = append(activity.Events, event)
 				}
 			}
@@ -97,20 +97,24 @@ func (d database) readActivity(query history.ActivityQuery, firstDay, now time.T
 	return activity, nil
 }
 
-// hasGotSender reports whether event lists a version as unverified whose sender was confirmed at another time.
-func (d database) hasGotSender(event history.Event) (bool, error) {
-	if event.Index != history.WritesByClient || event.ClientID != "" {
-		return false, nil
+// selectEvent reports whether event may have happened since a time. It gives a write the servers' time,
+// because an archive confirms it late after an outage, and again after a restart.
+func (d database) selectEvent(event *history.Event, since time.Time) (bool, error) {
+	if event.Index != history.WritesByClient {
+		return !event.Time.Before(since.Add(-history.RepetitionPeriod)), nil // It also stands for its repetitions.
 	}
-	version := slices.Clip(encodeVersionKey(factTable, versionID{event.Record, event.ETag}))
-	senders, err := d.NewIter(&pebble.IterOptions{
-		LowerBound: append(version, byte(factSender)), UpperBound: append(version, byte(factSender)+1),
-	})
+	version := encodeVersionKey(factTable, versionID{event.Record, event.ETag})
+	facts, err := d.NewIter(&pebble.IterOptions{LowerBound: version, UpperBound: append(slices.Clip(version), 0xff)})
 	if err != nil {
 		return false, err
 	}
-	hasSender := senders.First()
-	return hasSender, senders.Close()
+	entry := history.Entry{Time: event.Time}
+	for facts.First(); facts.Valid(); facts.Next() {
+		applyFact(&entry, facts.Key()[versionKeyBytes:], facts.Value())
+	}
+	event.Time = entry.Time
+	hasGotSender := event.ClientID == "" && len(entry.SenderIDs) > 0
+	return !hasGotSender && !event.Time.Before(since), facts.Close()
 }
 
 // deleteExpiredEvents deletes the days that have ended before cutoff.

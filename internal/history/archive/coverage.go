@@ -87,7 +87,10 @@ func newCoverage(stored storedCoverage, clusterMap *cluster.Map, now time.Time) 
 		}
 		c.sources[serverID] = s
 	}
-	c.replaceMap(stored.Epoch, clusterMap, c.findOldestTime(now, func(s *source) time.Time { return s.getReadTime() }), now)
+	from := c.findOldestTime(now, func(s *source) time.Time { return s.getReadTime() })
+	// The reads of that period get the present time, and their repetitions are dropped. One outage is a gap only for reads.
+	c.addOutage("restart of the archive", outage{From: from, To: now})
+	c.replaceMap(stored.Epoch, clusterMap, from, now)
 	return c
 }
 
@@ -204,11 +207,6 @@ func (c *coverage) forgetBefore(since time.Time) {
 
 func countToleratedForWrites(clusterMap *cluster.Map) int {
 	return clusterMap.Thresholds().WriteQuorum - 2*clusterMap.Faults - 1
-}
-
-// countToleratedForReads is lower, because a read needs only x replies.
-func countToleratedForReads(clusterMap *cluster.Map) int {
-	return clusterMap.GroupSize - clusterMap.Thresholds().WriteQuorum - clusterMap.Faults
 }
 
 // listCoveredPeriods returns the periods until now in which at most toleratedCount journals of partition are missing.

@@ -166,8 +166,12 @@ func (d database) needsValue(id versionID) (bool, error) {
 	if err != nil || id.etag.Less(erasedBelow) {
 		return false, err
 	}
-	stored, err := d.readKey(encodeVersionKey(valueTable, id))
-	return stored == nil && err == nil, err
+	for _, key := range [][]byte{encodeVersionKey(valueTable, id), encodeErasedFactKey(id)} {
+		if found, err := d.readKey(key); found != nil || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // addValue must not run concurrently with deleteValues.
@@ -178,19 +182,37 @@ func (d database) addValue(id versionID, stored []byte) error {
 	return d.Set(encodeVersionKey(valueTable, id), stored, pebble.NoSync)
 }
 
-func getValueRange(erasure history.Erasure) (start, end []byte) {
-	return encodeRecordKey(valueTable, erasure.Record), encodeVersionKey(valueTable, versionID{erasure.Record, erasure.Below})
+func encodeErasedFactKey(id versionID) []byte {
+	return append(encodeVersionKey(factTable, id), byte(factErased))
+}
+
+// getRecordRange returns the bounds of a record's keys in table.
+func getRecordRange(table byte, record wire.RecordID) (start, end []byte) {
+	return encodeRecordKey(table, record), append(encodeVersionKey(table, versionID{record, wire.MaxETag}), 0xff)
 }
 
 func (d database) deleteValues(erasure history.Erasure) error {
 	erasedBelow, err := d.readErasure(erasure.Record)
-	if err != nil || erasure.Below.Less(erasedBelow) {
+	if err != nil {
 		return err
 	}
-	start, end := getValueRange(erasure)
-	return errors.Join(
-		d.Set(encodeRecordKey(erasureTable, erasure.Record), appendETag(nil, erasure.Below), pebble.NoSync),
-		d.DeleteRange(start, end, pebble.NoSync))
+	keptID := versionID{erasure.Record, erasure.Below}
+	_, factEnd := getRecordRange(factTable, erasure.Record)
+	higher, err := d.NewIter(&pebble.IterOptions{LowerBound: append(encodeVersionKey(factTable, keptID), 0xff), UpperBound: factEnd})
+	if err != nil {
+		return err
+	}
+	for higher.First(); higher.Valid() && err == nil; higher.Next() {
+		id := versionID{erasure.Record, decodeETag(higher.Key()[versionKeyBytes-etagBytes:])}
+		err = d.Set(encodeErasedFactKey(id), []byte{1}, pebble.NoSync)
+	}
+	start, end := getRecordRange(valueTable, erasure.Record)
+	kept := encodeVersionKey(valueTable, keptID)
+	erasedBelow = slices.MaxFunc([]wire.Version{erasedBelow, erasure.Below}, wire.Version.Compare)
+	return errors.Join(err, higher.Close(),
+		d.Set(encodeRecordKey(erasureTable, erasure.Record), appendETag(nil, erasedBelow), pebble.NoSync),
+		d.DeleteRange(start, kept, pebble.NoSync),
+		d.DeleteRange(append(slices.Clip(kept), 0), end, pebble.NoSync))
 }
 
 // compactValues makes deleteValues durable, and rewrites the files that have held those values.
@@ -199,7 +221,7 @@ func (d database) compactValues(ctx context.Context, erasures []history.Erasure)
 		return err
 	}
 	for _, erasure := range erasures {
-		start, end := getValueRange(erasure)
+		start, end := getRecordRange(valueTable, erasure.Record)
 		if err := d.Compact(ctx, start, end, false); err != nil {
 			return err
 		}
@@ -276,6 +298,8 @@ func applyFact(entry *history.Entry, kindAndClientID, encodedTime []byte) {
 	switch factKind(kindAndClientID[0]) {
 	case factCommitted:
 		entry.IsCommitted = true
+	case factErased:
+		entry.IsErased = true
 	case factReplaced:
 		entry.IsReplaced = true
 	case factSender:

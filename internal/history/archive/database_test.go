@@ -71,21 +71,25 @@ func TestErasureRemovesValuesFromEveryFileAndForGood(t *testing.T) {
 	f.check(f.Flush())
 	inMemory := f.addVersion(1, 3, startTime)
 	f.addVersion(1, 5, startTime)
+	failed := f.addVersion(1, 6, startTime)
 	if !f.isInAnyFile(compacted) || !f.isInAnyFile(flushed) {
 		t.Fatal("the search finds no stored value")
 	}
 
-	a := &Archive{database: f.database}
-	f.check(a.Erase(t.Context(), []history.Erasure{{Record: wire.RecordID{1}, Below: wire.Version{Counter: 5}}}))
+	erasure := history.Erasure{Record: wire.RecordID{1}, Below: wire.Version{Counter: 5}}
+	f.check(f.deleteValues(erasure))
+	f.check(f.compactValues(t.Context(), []history.Erasure{erasure}))
+	repeated := f.addVersion(1, 6, startTime)
+	f.addVersion(1, 7, startTime)
 	late := f.addVersion(1, 4, startTime)
 	f.check(f.Flush())
-	for deadline := time.Now().Add(time.Minute); slices.ContainsFunc([][]byte{compacted, flushed, inMemory, late}, f.isInAnyFile); {
+	for deadline := time.Now().Add(time.Minute); slices.ContainsFunc([][]byte{compacted, flushed, inMemory, late, failed, repeated}, f.isInAnyFile); {
 		if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
 			t.Fatal("a file still has an erased value")
 		}
 	}
-	if counters, versionCount := f.listValues(1); !slices.Equal(counters, []uint64{5}) || versionCount != 5 || !f.isInAnyFile(kept) {
-		t.Errorf("of %d versions, %v have values, expected only the last of 5, and the other record's value", versionCount, counters)
+	if counters, versionCount := f.listValues(1); !slices.Equal(counters, []uint64{7, 5}) || versionCount != 7 || !f.isInAnyFile(kept) {
+		t.Errorf("of %d versions, %v have values, expected the tombstone and the later one of 7, and the other record's value", versionCount, counters)
 	}
 }
 
@@ -113,5 +117,27 @@ func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	f.check(db.Close())
 	if _, _, err := openDatabase(directory, "second", slog.Default()); err == nil || !strings.Contains(err.Error(), "belongs to cluster first") {
 		t.Errorf("opening returned %v, expected a refusal", err)
+	}
+}
+
+func TestEventsAreSelectedByTheTimeAtWhichTheyMayHaveHappened(t *testing.T) {
+	f := newDatabaseFixture(t)
+	since, confirmedAt := startTime.Add(time.Hour), startTime.Add(2*time.Hour)
+	var events []history.Event
+	for counter, writtenAt := range []time.Time{since.Add(-time.Second), since} {
+		id := versionID{etag: wire.Version{Counter: uint64(counter + 1)}}
+		f.check(f.addFacts([]confirmation{{versionID: id, fact: fact{kind: factTime, unixNano: uint64(writtenAt.UnixNano())}}}, confirmedAt))
+		events = append(events, history.Event{Index: history.WritesByClient, Time: confirmedAt, ClientID: "ward", ETag: id.etag})
+	}
+	for _, age := range []time.Duration{2 * history.RepetitionPeriod, history.RepetitionPeriod / 2} {
+		events = append(events, history.Event{Index: history.ReadsByClient, Time: since.Add(-age), ClientID: "ward"})
+	}
+	f.check(f.addEvents(events))
+	subjects := []history.Subject{{Index: history.WritesByClient, Name: "ward"}, {Index: history.ReadsByClient, Name: "ward"}}
+	activity, err := f.readActivity(history.ActivityQuery{Subjects: subjects, Since: since}, since, confirmedAt)
+	f.check(err)
+	events[1].Time = since
+	if expected := []history.Event{events[1], events[3]}; !slices.Equal(activity.Events, expected) {
+		t.Errorf("the events are %v, expected %v", activity.Events, expected)
 	}
 }

@@ -24,28 +24,38 @@ func (a *Archive) Query(ctx context.Context, callerID string, query history.Quer
 	if err := a.database.addEvents(appendAccessEvents(nil, access{wire.EventRead, query.Record, callerID}, calledAt)); err != nil {
 		return history.Page{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay)
-	defer cancel()
 	var covered []history.Interval
-	var isCurrent, isFetching bool
-	for isWaiting := true; isWaiting; isWaiting = (!isCurrent || isFetching) && clock.Sleep(ctx, queryCheckInterval) {
-		a.mutex.Lock()
-		clusterMap := a.updateMapLocked()
-		covered = a.coverage.listCoveredPeriods(clusterMap.GetPartition(query.Record), countToleratedForWrites(clusterMap), getWallTime())
-		isFetching = a.fetchCount[query.Record] > 0
-		a.mutex.Unlock()
-		isCurrent = endsAfter(covered, calledAt)
+	if !query.IsContinuation {
+		covered = a.waitForRecord(ctx, query.Record, calledAt)
 	}
 	query.Limit = min(query.Limit, maxPageEntryCount)
 	page, err := a.database.readPage(query)
 	page.Covered = covered
-	page.IsCurrent = isCurrent
+	page.IsCurrent = endsAfter(covered, calledAt)
 	return page, err
+}
+
+// waitForRecord returns the record's covered periods once those reach calledAt and no value is due, or maxQueryDelay after calledAt.
+func (a *Archive) waitForRecord(ctx context.Context, record wire.RecordID, calledAt time.Time) (covered []history.Interval) {
+	ctx, cancel := context.WithDeadline(ctx, calledAt.Add(maxQueryDelay))
+	defer cancel()
+	for {
+		a.mutex.Lock()
+		clusterMap := a.updateMapLocked()
+		covered = a.coverage.listCoveredPeriods(clusterMap.GetPartition(record), countToleratedForWrites(clusterMap), getWallTime())
+		isFetching := a.fetchCount[record] > 0
+		a.mutex.Unlock()
+		if (endsAfter(covered, calledAt) && !isFetching) || !clock.Sleep(ctx, queryCheckInterval) {
+			return covered
+		}
+	}
 }
 
 // Erase returns once the values are durably deleted. The database removes their former files moments later.
 func (a *Archive) Erase(ctx context.Context, erasures []history.Erasure) error {
+	calledAt := getWallTime()
 	for _, erasure := range erasures {
+		a.waitForRecord(ctx, erasure.Record, calledAt)
 		a.erasureMutex.Lock()
 		err := a.database.deleteValues(erasure)
 		a.erasureMutex.Unlock()
@@ -90,7 +100,7 @@ func (a *Archive) listPeriodsCoveredFor(subjects []history.Subject) []history.In
 	needsAllPartitions := false
 	for _, subject := range subjects {
 		if subject.Index == history.ReadsOfRecord || subject.Index == history.ReadsByClient {
-			toleratedCount = min(toleratedCount, countToleratedForReads(clusterMap))
+			toleratedCount = 0 // A read may have reached only 2b+1 members.
 		}
 		var record wire.RecordID
 		needsAllPartitions = needsAllPartitions || subject.Index != history.ReadsOfRecord || record.UnmarshalText([]byte(subject.Name)) != nil

@@ -35,6 +35,7 @@ const (
 	factReplaced  factKind = 'r'
 	factSender    factKind = 'o' // the client has sent it as its own
 	factTime      factKind = 't'
+	factErased    factKind = 'e' // set by an erasure, and not by a vote
 )
 
 // report is one server's entry.
