@@ -75,6 +75,8 @@ Pacing costs a hot record's reads 1 to 3 ms at the p99. These are three alternat
 | Its write p99, ms | 170, 284, 168 | 173, 173, 171 |
 | Server µs per operation | 1,371, 1,315, 1,345 | 833, 827, 768 |
 
+`scenarios/busy-faults.toml` pauses and kills busy servers, and then kills all. Its history was linearizable with and without pacing, no operation failed, and the servers were active after 4 s in both.
+
 ## The prototype's p99
 
 The prototype had a read p99 of 4 to 63 ms, against about 4 without it. The guess was that its raw system calls delayed garbage collection in the server. That was wrong:
