@@ -76,3 +76,21 @@ With one processor and a warm cache, a read costs 20 µs without its system call
 The largest shares of the client's profile are now system calls (10%), the held replies and their delivery (15%), queueing requests (10%), cryptography (8%),
 the caller's path (11%) and comparing versions (5%), mostly in contended reads. Those are a quarter to two fifths of all reads, because a hot key's write stays pending for a whole loaded round trip.
 No single item is left whose removal would gain over 10%. The next step would be one owner for each shard of a client, without locks and with its requests in contiguous memory.
+
+## Overload and faults
+
+The scenarios `overload-open`, `overload-queue` and `fault-onset` now fail if they miss their targets. That showed a regression which had come with ballots:
+behind a FIFO queue, only 32, 24 and 34% of the peak succeeded at twice the load. A profile of a small run found two causes.
+
+- A write that the client itself refused still sent a ticket release to every member, unbatched. That was a third of the load process's CPU.
+- The deadline filter judged each round of a write as a call of its own. It admitted the first round with time for only one, and refused the Store, so only one success in 70 was a write.
+
+A refused Prepare now leaves no ticket. A Store is exempt from the filter, and counts twice in its estimate. With four clients on three shared cores, the share rose from 58% to 90 and 87%,
+and one success in 12 is a write. Release 0.4.0 reached 98% there. The two changes were not timed apart.
+
+[At full size](../docs/performance.md#overload), one run in three still misses the target narrowly. The repair agent used 1.35 cores in that run, and at most 0.6 in the others.
+
+Two of six runs of `fault-onset` missed their target at the kill, and the cause is unknown. Both were on one machine, and a small run did not reproduce them.
+The load process is nearly saturated at 70% of the closed loop's peak, so any brief extra cost builds a queue: one healthy second of another run had a read p99 of 293 ms.
+That also makes the healthy p99.9 high, and the target easier than it would be on separate machines. Two leads are open. While the killed server still ranks among the first x,
+reads ask all n for three values. And an operation whose first request fails has no flat round.
