@@ -123,9 +123,13 @@ Every write of these seeds runs in ballots. Every seventh seed starts with the d
 | 52fad041, which still has both protocols, with `--ballots by-seed` | 70,000 from 400,000,000 | 0 |
 | Just after the deletion | 16,000 from 400,100,000 | 0 |
 | The same with `--steady-writers` | 4,000 from 401,000,000 | 2 stalls |
+| 17 later commits, from 2e840b6b to 8aafa8a8 | 128,000 between 400,200,000 and 400,500,000 | 1 stall, and 1 search without a result |
 
-Seed 401001681 is [simulator-41](bugs/full-pending-lists-starve-steady-edits.md). In seed 401001099 the steady writers offer 3.4 times what the link carries: five values of 12 kB a second, to 14 members, at 2 Mbit/s.
+Seeds 400306876 and 401001681 have the full lists of [simulator-41](bugs/full-pending-lists-starve-steady-edits.md), and precede its fix. In seed 401001099 the steady writers offer 3.4 times what the link carries: five values of 12 kB a second, to 14 members, at 2 Mbit/s.
 Writes keep succeeding there, but one client's remaining operations take about 5 s each and outlast the check.
+
+In seed 400460775 at fc87e799, Porcupine reached its limit of 2,000,000 steps. With 60,000,000 it finds a linearization. A `recover` in that seed loses every write, but one deletion that was replaced
+before anyone read it is not among the checker's losses. The search in version order therefore fails, and the full one is too long. The checker is unchanged, so such a seed is still reported as a violation.
 
 `maskstore-harness mutate` ran for all 166 mutations, with at most 200 to 4,000 seeds each instead of 200,000. Ten were caught by nothing, and are caught again:
 inspections or floors masked three flaws in their scripts, two mutations no longer compiled, one named a deleted test, and early copies hid four flaws of the bulk copies.
