@@ -37,12 +37,16 @@ Not built: a scan of the versions that precede an archive's first start, and a l
 
 ## What the first tester found
 
-[The tester](independent-check-history.md) found these faults within minutes, and each is fixed.
+A model-run tester found these faults within minutes, and each is fixed.
 
 - `revert` removed another client's patch, if that was the only one which the suspect had applied in its turn. I had read a single foreign author as a thief's false name.
 - `revert --since` undid earlier edits after a restart of the archive, which had indexed the replayed journal under the time of the restart. Writes now have the servers' time, and one without a time is a conflict.
 - An erasure spared a failed write, whose ETag was above the tombstone's. I had assumed that ETags order all versions, but they order only those that took effect. It now destroys every value but the tombstone's.
 - `audit --since` omitted a read that repeated one from just before that time. The list now begins a minute earlier.
+- After an outage, the archive confirmed versions faster than it fetched them, and dropped the values beyond its queue. It now pauses the journals instead.
+- With `restore --part`, a second part began before the first had shared the list of erasures, and restored erased charts. It now waits for that.
+- `erase --patient` skipped a list whose only write had failed, so the archive kept that value. It now writes a tombstone for every list of the chart.
+- A restore after lost disks erased again what a client had written after an erasure, because the restored version was below the tombstone. It now keeps a value from a backup that followed the erasure.
 - A history of 60 values of 1 MB timed out, because each page waited for the journals.
 
 ## Checks

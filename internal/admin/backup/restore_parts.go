@@ -128,6 +128,12 @@ func (s *stateRestorer) beginPart(ctx context.Context) (isFinished bool, err err
 	if err := s.waitForSuspension(ctx); err != nil {
 		return false, err
 	}
+	if s.options.Part.finishesRestore() {
+		// Only this part has the administrator's list. The receipts then tell the others that they may read it.
+		if err := s.prepareErasures(ctx); err != nil {
+			return false, err
+		}
+	}
 	err = s.updateReceipts(ctx, func(stored *receipts) error {
 		if _, hasReceipt := stored.Finished[s.options.Part.Number]; stored.Restore == s.restoreID {
 			isFinished = hasReceipt
@@ -140,9 +146,11 @@ func (s *stateRestorer) beginPart(ctx context.Context) (isFinished bool, err err
 }
 
 // waitForSuspension sets s.restoreID once part 1 or a recovery has suspended partitions.
+// Every other part also waits until part 1 has begun to restore this backup into them.
 func (s *stateRestorer) waitForSuspension(ctx context.Context) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		if _, err := s.readReceipts(ctx); err != nil { // a read updates the map
+		current, err := s.readReceipts(ctx) // A read updates the map.
+		if err != nil {
 			return err
 		}
 		clusterMap, summary := s.store.Store.Map(), s.source.Summary
@@ -154,11 +162,17 @@ func (s *stateRestorer) waitForSuspension(ctx context.Context) error {
 				Backup:    fmt.Sprint(summary.ClusterID, " ", summary.StartedAt.UnixNano(), " ", summary.Checksum),
 				PartCount: s.options.Part.Count, Overwrites: s.options.Overwrite,
 			}
-			return nil
+			begun := decodeReceipts(current).Restore
+			begun.PartCount = s.restoreID.PartCount
+			begun.Overwrites = s.restoreID.Overwrites
+			if s.options.Part.finishesRestore() || begun == s.restoreID {
+				return nil
+			}
 		case s.options.Part.finishesRestore():
 			return errors.New("the cluster has records and no suspended partition, so no record was written; " +
 				"--part needs an empty cluster, or one that awaits a restore after recover")
-		case isFirstAttempt:
+		}
+		if isFirstAttempt {
 			s.printNotice("waiting for part 1 to suspend the cluster")
 		}
 		if !clock.Sleep(ctx, pollInterval) {

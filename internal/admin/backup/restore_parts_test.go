@@ -95,6 +95,28 @@ func TestPartsEndTheSuspensionOnlyWhenAllHaveFinished(t *testing.T) {
 	admin.CheckCommand("import conflicts", 0, "")
 }
 
+// Part 1 shares the administrator's erasures after the suspension, so the suspension alone must not start the others.
+func TestOtherPartsWaitUntilPartOneHasBegunWithTheirBackup(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, 1), startCluster(t, 1)
+	source.checkImport("peanut", bulk.Counts{Stored: patientCount})
+	r := source.NewCommandRunner()
+	r.CheckCommand("export first", 0, "exported")
+	r.CheckCommand("export second", 0, "exported")
+	sourceConfig, err := config.LoadClient(r.ConfigPath)
+	requireNoError(t, err)
+	restore := "restore --secrets " + sourceConfig.SecretsFile + " "
+	admin := r.UseConfig(target.Processes.AdminConfigPath())
+	abandoned := startUntilNotice(t, admin, restore+"first --part 1/2", "waiting for the parts 2")
+	requireNoError(t, abandoned.Process.Kill())
+	_ = abandoned.Wait() // it reports the signal
+
+	other := r.UseConfig(removeAuthority(t, admin.ConfigPath))
+	second := startUntilNotice(t, other, restore+"second --part 2/2", "waiting for part 1 to suspend the cluster")
+	admin.CheckCommand(restore+"second --part 1/2", 0, "stored")
+	requireNoError(t, second.Wait())
+}
+
 func TestRecordThatFollowsAbsentOnesKeepsItsEdit(t *testing.T) {
 	source, target := newNamedCluster(t, "first"), newNamedCluster(t, "second")
 	source.checkImport("peanut", bulk.Counts{Stored: patientCount})

@@ -89,6 +89,16 @@ func (r Request) convertToErasures(times bulk.Erasure) bulk.Erasures {
 	return erasures
 }
 
+// listKnownKeys returns the keys that r names, and all lists of its charts.
+func (r Request) listKnownKeys() []string {
+	known := slices.Clone(r.Keys)
+	for _, patientID := range r.PatientIDs {
+		keys, _ := chart.ListKeys(patientID) // Validate has checked it.
+		known = append(known, keys...)
+	}
+	return known
+}
+
 func (e *Eraser) newStore() *bulk.StateStore {
 	return &bulk.StateStore{Cluster: e.Cluster, Options: e.Options}
 }
@@ -108,12 +118,8 @@ func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error
 		defer mutex.Unlock()
 		isFound[key] = true
 	}
-	candidates := slices.Clone(request.Keys) // The scan omits a record that does not decrypt.
-	for _, patientID := range request.PatientIDs {
-		keys, _ := chart.ListKeys(patientID) // Validate has checked it.
-		candidates = append(candidates, keys...)
-	}
-	err := e.visitRecords(ctx, candidates, func(_ context.Context, key string, current records.Record) error {
+	// The scan omits a record that does not decrypt.
+	err := e.visitRecords(ctx, request.listKnownKeys(), func(_ context.Context, key string, current records.Record) error {
 		if !current.Version.IsZero() {
 			addKey(key)
 		}
@@ -179,7 +185,8 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 		return result, err
 	}
 	deleteRecords := func(listKeys []string) error {
-		return e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.Keys, listKeys))
+		// A key that reads as never written may have a failed or lost write, whose value an archive keeps.
+		return e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), listKeys))
 	}
 	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords); err != nil {
 		return result, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -65,18 +66,29 @@ func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
 	return nil
 }
 
-// findStaleKeys returns the erased keys that have a lower version than their tombstones.
+// findStaleKeys returns the erased keys that have a lower version than their tombstones, and no new data.
 func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys []string, err error) {
 	var mutex sync.Mutex
 	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if current.Version.Less(log.Tombstones[key]) {
+		switch {
+		case !current.Version.Less(log.Tombstones[key]):
+		case isFromLaterBackup(log.Erasures, key, current):
+			log.Tombstones[key] = current.Version // After lost disks, the versions have begun again.
+		default:
 			staleKeys = append(staleKeys, key)
 		}
 		return nil
 	})
 	return staleKeys, err
+}
+
+// isFromLaterBackup reports whether a restore has taken current from a backup that began after every erasure of key.
+func isFromLaterBackup(erasures bulk.Erasures, key string, current records.Record) bool {
+	backupTime := provenance.Decode(bulk.GetPlaintext(current)).BackupTime
+	followsBackup := func(erasure bulk.Erasure) bool { return erasure.FollowsBackup(backupTime) }
+	return backupTime != 0 && !erasures.Select(followsBackup).HasKey(key)
 }
 
 // Status describes the erasure of one key or patient.

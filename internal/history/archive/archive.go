@@ -134,7 +134,8 @@ func (a *Archive) readJournal(ctx context.Context, serverID string) (hasMore boo
 	a.mutex.Lock()
 	clusterMap := a.updateMapLocked()
 	index, isListed := clusterMap.FindServer(serverID)
-	if !isListed || !a.tally.hasRoomFor(serverID) || a.freeBytes < minFreeBytesForFacts {
+	hasRoom := a.tally.hasRoomFor(serverID) && len(a.fetches) < maxFetchBacklog
+	if !isListed || !hasRoom || a.freeBytes < minFreeBytesForFacts {
 		a.mutex.Unlock()
 		return false
 	}

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	fetchConcurrency    = 256
-	maxQueuedFetchCount = 1 << 15
+	fetchConcurrency = 256
+	// While maxFetchBacklog values are due, no journal is read. The rest of the queue takes the pages that are under way.
+	maxFetchBacklog     = 1 << 12
+	maxQueuedFetchCount = 1 << 16
 	// fetchHedgeDelay lets the archive pass b silent members within the 5 s for which servers keep a replaced value.
 	fetchHedgeDelay = 500 * time.Millisecond
 	fetchTimeout    = 30 * time.Second
