@@ -120,7 +120,7 @@ func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error
 	}
 	// The scan omits a record that does not decrypt.
 	err := e.visitRecords(ctx, request.listKnownKeys(), func(_ context.Context, key string, current records.Record) error {
-		if !current.Version.IsZero() {
+		if !current.Version.IsZero() && !isFence(current.Plaintext) {
 			addKey(key)
 		}
 		return nil
@@ -128,7 +128,7 @@ func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error
 	if erasures, options := request.convertToErasures(bulk.Erasure{}), e.Options; err == nil && len(request.PatientIDs) > 0 {
 		options.IncludesTombstones = true // Archives have the values that those have replaced.
 		err = e.ScanRecords(ctx, options, func(record envelope.Plaintext) error {
-			if erasures.HasKey(record.Key) {
+			if erasures.HasKey(record.Key) && !isFence(record) {
 				addKey(record.Key)
 			}
 			return nil
@@ -261,7 +261,7 @@ func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []st
 	}
 	var mutex sync.Mutex
 	deleteRecord := func(ctx context.Context, key string, current records.Record) error {
-		version, err := e.writeTombstone(ctx, key, current.Version)
+		version, err := e.writeTombstone(ctx, key, current)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
@@ -280,19 +280,24 @@ func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []st
 
 // writeTombstone also replaces a tombstone, so that no interrupted write can take effect later.
 // Unlike a client's deletion, it keeps nothing of the provenance.
-func (e *Eraser) writeTombstone(ctx context.Context, key string, base wire.Version) (wire.Version, error) {
+func (e *Eraser) writeTombstone(ctx context.Context, key string, current records.Record) (wire.Version, error) {
 	for {
-		version, err := e.Records.Replace(ctx, base, envelope.Plaintext{Key: key, Writer: e.Identity.ID, Deleted: true})
+		tombstone := envelope.Plaintext{Key: key, Writer: e.Identity.ID, Deleted: true}
+		if current.Version.IsZero() || isFence(current.Plaintext) {
+			tombstone.Writer = ""
+		}
+		version, err := e.Records.Replace(ctx, current.Version, tombstone)
 		if !errors.Is(err, records.ErrConflict) {
 			return version, err
 		}
-		current, err := e.ReadIfDecryptable(ctx, key)
-		if err != nil {
+		if current, err = e.ReadIfDecryptable(ctx, key); err != nil {
 			return wire.Version{}, err
 		}
-		base = current.Version
 	}
 }
+
+// isFence reports whether record is the tombstone of a key that never had a value, which no result lists.
+func isFence(record envelope.Plaintext) bool { return record.Deleted && record.Writer == "" }
 
 // eraseArchivedValues has the archives destroy the earlier values of log.PendingKeys.
 func (e *Eraser) eraseArchivedValues(ctx context.Context, log *erasureLog) (archiveCount int, err error) {

@@ -231,6 +231,29 @@ func TestErasureIsRepeatedAfterARecoveryButKeepsLaterWrites(t *testing.T) {
 	f.checkErased()
 }
 
+func TestRestoreAfterLostDisksKeepsAValueFromAfterTheErasure(t *testing.T) {
+	f := newErasureFixture(t)
+	f.erasePatient()
+	f.Memory.EditValue("Patient/0/note", true, func([]byte) []byte { return []byte("written again") })
+	later := f.beginBackup().Finish()
+	clear(f.Memory.Records)
+	restorer := backup.Cluster{Cluster: f.Connection, Ledgers: f.Cluster, ErasureLogPath: f.eraser.LogPath}
+	_, err := restorer.Restore(t.Context(), later, backup.RestoreOptions{})
+	requireNoError(t, err)
+	requireNoError(t, f.eraser.RepeatAfterRecovery(t.Context()))
+	if value := f.Memory.Records["Patient/0/note"].Value; string(value) != "written again" {
+		t.Errorf("the note is %q, expected the value from after the erasure", value)
+	}
+}
+
+func TestErasureFencesTheListsThatWereNeverWritten(t *testing.T) {
+	f := newErasureFixture(t)
+	f.erasePatient()
+	if record := f.Memory.Records["Patient/0/Account"]; record.Version.IsZero() || !record.Deleted {
+		t.Errorf("the unused list is %+v, expected a tombstone that excludes a failed write", record)
+	}
+}
+
 func TestErasureRewritesAnUndoLogOfSeveralParts(t *testing.T) {
 	t.Parallel()
 	otherID := 1
