@@ -50,7 +50,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Latency of a hot record](latency-of-a-hot-record.md)
 - [Recovery of a hot record](recovery-of-a-hot-record.md)
 - [Tuning hot reads on separate machines](wide-area-tuning.md)
-- [A flat first round](flat-first-round.md)
+- [The client's cost at the peak](flat-first-round.md)
 - [Lost datagrams caused handshakes, which caused more loss](loss-and-handshakes.md)
 
 ## Servers and storage
@@ -144,6 +144,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Tests that depended on the machine's speed](speed-independent-tests.md)
 - [Retiring the mutations that only quote source text](retired-mutations.md)
 - [Review of the changed fault tests](changed-fault-tests.md)
+- [Tests that the deletion of the old protocol and the new catch-up changed](changed-tests-0.6.md)
+- [Several load processes on one machine](load-processes.md)
 
 ## Measurements
 
@@ -173,3 +175,4 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [An independent review of import](import-review.md)
 - [The faults of release 0.1.0, checked again](release-faults.md)
 - [Faults that operators met in 0.2.0](operational-faults.md)
+- [Independent check of the servers, the protocol and repair in release 0.6.0](independent-check-0.6-core.md)
