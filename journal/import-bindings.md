@@ -113,6 +113,9 @@ The likely cause recurred later: a client had deleted a marked list, and a reade
 After the three fixes, both models passed 19,000 seeds from 2100000 on, of the 50,000 that were planned. One more batch of 500 ended at a timeout, while the overloaded machine stalled it for five minutes.
 The fuzzer, with confirmed moves, passed 280 of 282 seeds, 27 of them with servers that were killed and paused. The other two are [fuzzer-3](bugs/dry-run-of-a-swap-omits-a-medication.md). All 24 scripts pass.
 
+A later campaign of 50,000 seeds from 2200000 on had one failure, seed 2249816. After a restore of only a source's ledger, an undo ended the binding of a patient without a Patient resource.
+An entry of a lost run stayed in the chart, which another patient then got. The rule that no patient leaves a chart beside a restored ledger had covered unbinding and moves, and now covers undo.
+
 Two blocks after an upgrade (import-lead-c) are consequences of the rule, and stay. Each is one conflict about one patient, which one confirmation ends; `testdata/bindings/upgrades.txt` shows both.
 
 - The undo of a rename by release 0.4.0 leaves the binding with the new name, so the former one is a conflict. That run has no revision to return to. Taking the person from the reverted `Patient` record would let a client's edit of that record change a binding.
