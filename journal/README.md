@@ -176,3 +176,4 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [The faults of release 0.1.0, checked again](release-faults.md)
 - [Faults that operators met in 0.2.0](operational-faults.md)
 - [Independent check of the servers, the protocol and repair in release 0.6.0](independent-check-0.6-core.md)
+- [Independent check of history, erasure and investigations](independent-check-history.md)

@@ -37,7 +37,7 @@ Not built: a scan of the versions that precede an archive's first start, and a l
 
 ## What the first tester found
 
-A model-run tester found these faults within minutes, and each is fixed.
+[A tester](independent-check-history.md) found these faults within minutes, and each is fixed.
 
 - `revert` removed another client's patch, if that was the only one which the suspect had applied in its turn. I had read a single foreign author as a thief's false name.
 - `revert --since` undid earlier edits after a restart of the archive, which had indexed the replayed journal under the time of the restart. Writes now have the servers' time, and one without a time is a conflict.
