@@ -59,7 +59,7 @@ func (s *bindingStage) checkUnbindRequests() error {
 // those would stay in the chart.
 func (s *bindingStage) checkDepartures() error {
 	isLeaving := func(confirmed verdict) bool { return confirmed.State.IsLeavingCharts() }
-	startsDeparture := len(s.unboundIDs) > 0 || slices.ContainsFunc(s.confirmed, isLeaving)
+	startsDeparture := len(s.unboundIDs)+len(s.vacatedCharts) > 0 || slices.ContainsFunc(s.confirmed, isLeaving)
 	isRestoredLedger := func(problem sourceProblem) bool { return problem.Kind == problemRestoredLedger }
 	if startsDeparture && slices.ContainsFunc(s.state.Problems, isRestoredLedger) {
 		return errors.New("no patient can leave a chart while a restored ledger may lack some of its entries, " +

@@ -66,7 +66,7 @@ func (c *Cluster) Undo(
 	if err := r.planUndo(ctx, number, isRepeated); err != nil {
 		return r.result, err
 	}
-	if err := r.bindings.checkReturns(ctx); err != nil {
+	if err := cmp.Or(r.bindings.checkDepartures(), r.bindings.checkReturns(ctx)); err != nil {
 		return r.result, err
 	}
 	editedKeys, err := r.bindings.findEditedLists(ctx)
