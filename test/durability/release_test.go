@@ -28,7 +28,7 @@ var (
 )
 
 // fifthReleaseCommit is release 0.5.0, which has both write protocols.
-const fifthReleaseCommit = "055e8e3e"
+const fifthReleaseCommit = "24b5981d"
 
 func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, release)) {
 	t.Parallel()
