@@ -84,14 +84,46 @@ Lines 1, 3 and 4 were run once more at f74c9fb with entries of 100 B, and the ra
 | 4 | 0.99 to 1.02 times an `Update`, and up to 1.30 without network delay. Each of ten contenders gets 8.9 to 10.5%. | |
 | 5 | **Not met: seed 73354086 stalls**, as in issue 9. 1,000,000 seeds from 72,000,000 pass at f74c9fb, and so does 62894778, which had failed. Each mutation is caught. Five minutes on real processes, with 83 faults and beside 10a8415, pass at that commit. [The review](patch-review.md) found seven faults, of which two remain below. | |
 
+## 36: one write protocol
+
+| Line | Figure |
+|---|---|
+| 2 | Met in [four scenarios](../docs/performance.md#hot-records). **`SustainedPatches` has no valid run.** |
+| 3 | The write p99 of `edits` was 63 ms in one run. **The burst of 200 was not timed again.** |
+| 4 | **144,000 of 1,000,000 seeds** have run since the deletion, on changing commits, with no wrong answer. Seed 400460775 exceeds the checker's step limit, and is linearizable with 30 times that limit. |
+| 5 | Met |
+
+## 37: speed
+
+[Performance](../docs/performance.md) has the figures.
+
+| Line | Result |
+|---|---|
+| 1 | **0.55 times the server CPU, against 0.4.** The read p99 is met, and **with conditional writes in two of three runs.** |
+| 2 | Met in the median |
+| 3 | Met in the median. **One of three bursts missed.** |
+| 4 | **Every ratio is missed. The peak is 12% below that of 0.4.0,** because the servers cost more there, for an unknown reason. |
+| 5 | **Partly met** |
+| 6 | [The table](../docs/http-api.md#latency) exists. **The worst gap, the start of the command, remains.** |
+
 ## 38: the national target
 
 | Line | Figure |
 |---|---|
+| 1 | Met: see [Recovery](../docs/recovery.md#figures) and [bulk copies](bulk-copies.md). The disks were in memory. |
+| 2 | Met at 200 Mbit/s for each agent. **Without a limit on their links, four agents are only 1.2 to 1.7 times as fast as one.** [Restore](restore-speed.md) is met. |
 | 3 | No failure without one of five regions. From 120 to 500 servers: ten copying epochs and 1.09 times the necessary copies, against 1.25. **From 240 to 1,000, only the plan and five epochs have run.** With 500,000 certificates, the last read of a quarantined workstation came after 0.04 s, and the next attempt 0.5 s later was refused, against 5. |
 | 4 | Met with uniform keys. **Missed with Zipf keys in one run, at 98.2%,** for [a reason that no protocol with these promises avoids](third-of-sites-down.md). **Another never had five normal seconds in a row,** on a busy machine. The figures are in [Scale](../docs/scale.md#a-third-of-the-sites-down). |
 | 5 | **Not run.** [Two rehearsals](distributed-harness.md#results) were linearizable, and missed the latencies. |
 | 6 | **Not written,** because it needs line 5. |
+
+## 40: history and erasure
+
+| Line | Figure |
+|---|---|
+| 1, 3 | Met in the [tests on real processes](history.md#checks) |
+| 2 | **Two kinds of data can [remain in an archive](../docs/erasure.md#limits). No test searches real servers' files after their compaction.** |
+| 4 | **0.5, 5 and 8% in three runs, against 5%** |
 
 ## Noticed and left
 
