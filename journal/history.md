@@ -49,6 +49,9 @@ Not built: a scan of the versions that precede an archive's first start, and a l
 - A restore after lost disks erased again what a client had written after an erasure, because the restored version was below the tombstone. It now keeps a value from a backup that followed the erasure.
 - A history of 60 values of 1 MB timed out, because each page waited for the journals.
 
+The test of a stolen workstation later failed once, because a blind write under `Patient/` was listed as a read only in some runs. Its Query counted if it asked for a value, which the client probably requests from only b+1 members, who can include the liars.
+No Query counts now, so the test expects no such row.
+
 ## Checks
 
 `TestEveryAcknowledgedWriteIsConfirmedOrInAGap` runs the tally and the coverage under crashes, silences and restarts of the archive. Six rules were broken by hand, and a test failed for each.

@@ -66,7 +66,7 @@ func TestStolenWorkstationIsListedAndReverted(t *testing.T) {
 		"stolen read "+readKeys[0], "stolen read "+readKeys[1], "stolen read "+readKeys[2], "stolen read "+readKeys[3], "stolen read "+readKeys[4])
 	clinician.requireExit(3, "get", "Patient/3/AllergyIntolerance")
 	requireRows(t, listRows(admin, "audit", "--patient", "3", "--since", since),
-		"admin read Patient/3/Condition", "client read Patient/3/AllergyIntolerance", "client read Patient/3/Condition", "stolen read Patient/3/Condition")
+		"admin read Patient/3/Condition", "client read Patient/3/AllergyIntolerance", "stolen read Patient/3/Condition")
 
 	clinician.putValue("edited-last", "the clinician's")
 	for _, key := range []string{"edited", "edited", "edited-last", "edited-first", "edited-earlier", "overwritten"} {

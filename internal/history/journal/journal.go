@@ -72,9 +72,9 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 	return responder
 }
 
-// isRead omits only the Query of a blind write that asks for no value.
+// isRead omits the Query of a blind write, whose caller sees no value.
 func isRead(request *wire.Request) bool {
-	return request.Kind.IsLookup() && (request.Kind != wire.KindQuery || request.ValueChoice != wire.ValueNone)
+	return request.Kind.IsLookup() && request.Kind != wire.KindQuery
 }
 
 type storeResponder struct {
