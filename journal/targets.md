@@ -84,6 +84,10 @@ Lines 1, 3 and 4 were run once more at f74c9fb with entries of 100 B, and the ra
 | 4 | 0.99 to 1.02 times an `Update`, and up to 1.30 without network delay. Each of ten contenders gets 8.9 to 10.5%. | |
 | 5 | **Not met: seed 73354086 stalls**, as in issue 9. 1,000,000 seeds from 72,000,000 pass at f74c9fb, and so does 62894778, which had failed. Each mutation is caught. Five minutes on real processes, with 83 faults and beside 10a8415, pass at that commit. [The review](patch-review.md) found seven faults, of which two remain below. | |
 
+## 35: import's bindings
+
+**Five of 50,000 new seeds [mix two persons](bugs/rare-sequences-of-imports-mix-two-persons.md).**
+
 ## 36: one write protocol
 
 | Line | Figure |

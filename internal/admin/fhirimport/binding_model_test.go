@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // This model knows which person each allergy is about, and nothing about bindings. An allergy's code is its person,
@@ -414,40 +415,58 @@ func checkStepCounts(t *testing.T, counts map[string]int, names ...string) {
 	}
 }
 
+func runFaultyModel(c *testCluster, random *rand.Rand, counts map[string]int) {
+	m := newBindingModel(c.t, random, true, counts)
+	for range bindingStepCount {
+		m.runFaultyStep(m.sources[random.IntN(len(m.sources))])
+		m.checkCharts()
+	}
+	for chart := range personChartCount {
+		counts["stored allergies"] += len(m.ListCodes(formatKey(chart)))
+	}
+}
+
 func TestNoChartMixesTwoPersons(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
-	runSeeds(t, func(c *testCluster, random *rand.Rand) {
-		m := newBindingModel(c.t, random, true, counts)
-		for range bindingStepCount {
-			m.runFaultyStep(m.sources[random.IntN(len(m.sources))])
-			m.checkCharts()
-		}
-		for chart := range personChartCount {
-			counts["stored allergies"] += len(m.ListCodes(formatKey(chart)))
-		}
-	})
+	runSeeds(t, func(c *testCluster, random *rand.Rand) { runFaultyModel(c, random, counts) })
 	checkStepCounts(t, counts, "kills", "undos", "restores", "replays", "confirmations", "unbindings", "stored allergies")
+}
+
+func runModelWithoutResources(c *testCluster, random *rand.Rand, counts map[string]int) {
+	m := newBindingModel(c.t, random, true, counts)
+	for _, source := range m.sources {
+		source.patients[0].lacksResource = true
+	}
+	for range bindingStepCount {
+		source := m.sources[random.IntN(len(m.sources))]
+		if random.IntN(3) == 0 {
+			m.retirePatient(source)
+		}
+		m.runFaultyStep(source)
+		m.checkCharts()
+	}
 }
 
 func TestNoSourceMixesItsPatientsWithoutResources(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
-	runSeeds(t, func(c *testCluster, random *rand.Rand) {
-		m := newBindingModel(c.t, random, true, counts)
-		for _, source := range m.sources {
-			source.patients[0].lacksResource = true
-		}
-		for range bindingStepCount {
-			source := m.sources[random.IntN(len(m.sources))]
-			if random.IntN(3) == 0 {
-				m.retirePatient(source)
-			}
-			m.runFaultyStep(source)
-			m.checkCharts()
-		}
-	})
+	runSeeds(t, func(c *testCluster, random *rand.Rand) { runModelWithoutResources(c, random, counts) })
 	checkStepCounts(t, counts, "kills", "undos", "restores", "replays", "confirmations", "unbindings")
+}
+
+func TestSeedsThatMixTwoPersons(t *testing.T) {
+	t.Parallel()
+	for seed, runModel := range map[uint64]func(*testCluster, *rand.Rand, map[string]int){
+		2320979: runModelWithoutResources, 2326091: runModelWithoutResources, 2336908: runModelWithoutResources,
+		2322412: runFaultyModel, 2342870: runFaultyModel,
+	} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			knownbug.ExpectFailure(t, "import-mix-1", "expected one person's", func(t *testing.T) {
+				runModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)), map[string]int{})
+			})
+		})
+	}
 }
 
 func TestCorrectMapsNeedNoConfirmation(t *testing.T) {
