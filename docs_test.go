@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -13,6 +14,9 @@ var (
 	testCitationPattern   = regexp.MustCompile(`\b((?:Test|Fuzz|Benchmark)[A-Z]\w*)`)
 	testDefinitionPattern = regexp.MustCompile(`(?m)^func ` + testCitationPattern.String() + `\(`)
 	relativeLinkPattern   = regexp.MustCompile(`\]\(([^):#\s]+)[#)]`)
+	headingLinkPattern    = regexp.MustCompile(`\]\(([^):#\s]*)#([^)]+)\)`)
+	headingPattern        = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuationPattern    = regexp.MustCompile(`[^\w\- ]`)
 )
 
 // findNames maps the first group of each match of pattern to a file under root that has the suffix and contains it.
@@ -46,7 +50,7 @@ func TestManualCitesOnlyExistingTests(t *testing.T) {
 		}
 	}
 	if citationCount == 0 {
-		t.Error("the manual cites no test, expected those of docs/guarantees.md")
+		t.Error("the manual cites no test, expected those of docs/testing.md")
 	}
 }
 
@@ -69,5 +73,57 @@ func TestRelativeLinksNameExistingFiles(t *testing.T) {
 	}
 	if linkCount == 0 {
 		t.Error("found no relative link, expected those of the README")
+	}
+}
+
+func readPage(t *testing.T, path string) string {
+	t.Helper()
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(contents)
+}
+
+func listManualPages(t *testing.T) []string {
+	t.Helper()
+	pages, _ := filepath.Glob("docs/*.md") // The patterns are valid.
+	runbooks, _ := filepath.Glob("docs/runbooks/*.md")
+	if len(pages) == 0 || len(runbooks) == 0 {
+		t.Fatalf("found %d pages and %d runbooks, expected some of each", len(pages), len(runbooks))
+	}
+	return append(pages, runbooks...)
+}
+
+// listAnchors returns the URL fragments that Markdown renderers derive from the headings of page.
+func listAnchors(page string) []string {
+	var anchors []string
+	for _, match := range headingPattern.FindAllStringSubmatch(page, -1) {
+		words := punctuationPattern.ReplaceAllString(strings.ToLower(match[1]), "")
+		anchors = append(anchors, strings.ReplaceAll(words, " ", "-"))
+	}
+	return anchors
+}
+
+func TestLinksOfTheManualNameExistingHeadings(t *testing.T) {
+	for _, path := range append(listManualPages(t), "README.md", "CHANGELOG.md", "CONTRIBUTING.md") {
+		for _, match := range headingLinkPattern.FindAllStringSubmatch(readPage(t, path), -1) {
+			targetPath := path
+			if match[1] != "" {
+				targetPath = filepath.Join(filepath.Dir(path), match[1])
+			}
+			if !slices.Contains(listAnchors(readPage(t, targetPath)), match[2]) {
+				t.Errorf("%s links to #%s, which is no heading of %s", path, match[2], targetPath)
+			}
+		}
+	}
+}
+
+func TestReadmeLinksToEveryPageOfTheManual(t *testing.T) {
+	readme := readPage(t, "README.md")
+	for _, path := range listManualPages(t) {
+		if !strings.Contains(readme, "("+filepath.ToSlash(path)+")") {
+			t.Errorf("the index in README.md lacks %s", path)
+		}
 	}
 }

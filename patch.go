@@ -18,6 +18,8 @@ const MaxPatchOperations = jsonpatch.MaxOperationCount
 // array, an operation that removes, moves or overwrites anything at or below an element must follow a test
 // of that element, of a part of it, or of a value that contains it.
 //
+// The returned version may include other writers' edits. Get the record before you pass a version to PutIf or Watch.
+//
 // After these errors the patch has had no effect, and never will:
 //
 //	ErrNotFound       the record is absent or deleted

@@ -11,7 +11,8 @@ import (
 )
 
 // Watch yields the result of Get whenever the record's version has changed, including ErrNotFound for a deletion.
-// after is the version that the caller already has. If it is zero, the first result is the current state.
+// after is the version of a value that the caller has whole, so never that of a patch, which may include other
+// clients' edits. If it is zero, the first result is the current state.
 //
 // Watch reads the version at once and then every 2 s, and transfers the value only after a change. So it
 // skips versions that are replaced within that time, but it always yields the latest, and never an earlier one.

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func startWatch(t *testing.T, client *maskstore.Client, key string, after maskstore.Version) func() (maskstore.Record, error, bool) {
@@ -60,9 +61,7 @@ func testWatchEndsAfterAPermanentError(t *testing.T, config maskstore.Config) {
 }
 
 func TestWatchReportsAnOutageAndItsEnd(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for the timeout of a read")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{PartitionCount: 64})
 	client := openClient(t, must(maskstore.LoadConfig(cluster.ClientConfigPath())))

@@ -60,9 +60,12 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Activating a new cluster, and repeating an operator's steps](activation.md)
 - [Daemons and their environment](daemon-environment.md)
 - [Assumptions about Linux and its file systems](operating-system-assumptions.md)
+- [Reinstating a replaced directory](reinstated-directories.md)
 - [One state machine for a partition, and one message for each command](partition-lifecycle.md)
 - [A faster replay at the start](replay-speed.md)
 - [The server's CPU time and capacity](server-speed.md)
+- [The peak of one machine](peak-throughput.md)
+- [Writes at overloaded servers](overloaded-servers.md)
 
 ## Repair and recovery
 
@@ -103,6 +106,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [A FHIR API over the lists](fhir-api.md)
 - [Watches, listings, and reads without a value](watch-and-listing.md)
 - [Latency of the gateway and the command line](command-latency.md)
+- [Rare cases that the manual omits](rare-cases.md)
 - [Defaults that the manual warned against](defaults.md)
 - [History from journals in memory, and an archive that votes](history.md)
 - [Erasure](erasure.md)
@@ -125,6 +129,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 ## Releases
 
 - [Fixtures of release 0.2.0, and clients of two releases](release-fixtures.md)
+- [Every fix and cost of release 0.4.0](changes-0.4.0.md)
 - [Deleting the code for programs before 0.4.0](programs-before-0.4.0.md)
 - [Deleting the write protocol of release 0.4.0](deleting-the-old-protocol.md)
 
@@ -154,9 +159,11 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [A hot record, overload and oversized replies on one machine](one-machine-speed.md)
 - [Bottlenecks at scale](scale-bottlenecks.md)
 - [Operator actions, starts and upgrades under load](fleet-events.md)
+- [Figures of earlier releases that the manual used to state](figures-of-earlier-releases.md)
 - [Figures of release 0.1.0 on one machine](figures-0.1.0-one-machine.md)
 - [Release 0.1.0 on separate machines](figures-0.1.0-scale.md)
 - [The contract at 0.2.0](figures-0.2.0-scale.md)
+- [Release 0.3.0 on separate machines](figures-0.3.0-scale.md)
 - [The campaigns of 0.2.0](simulation-campaigns.md)
 - [A third of the sites down](third-of-sites-down.md)
 
@@ -164,6 +171,9 @@ An entry describes the code at the time of its decision. [The manual](../README.
 
 - [Promises](promises.md)
 - [Testers of release 0.4.0](testers.md)
+- [The outages of release 0.4.0, tried again](outages-of-0.4.0.md)
+- [The last checks of release 0.6.0](last-checks-0.6.md)
+- [A model-run trial of the manual](manual-trial.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent check of release 0.2.0](independent-check-0.2.md)
 - [Independent check of writes in ballots](independent-check-ballots.md)
@@ -176,4 +186,6 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [The faults of release 0.1.0, checked again](release-faults.md)
 - [Faults that operators met in 0.2.0](operational-faults.md)
 - [Independent check of the servers, the protocol and repair in release 0.6.0](independent-check-0.6-core.md)
+- [Final independent check of release 0.6.0](independent-check-0.6-final.md)
+- [The reproductions of earlier bugs, run on release 0.6.0](old-reproductions-0.6.md)
 - [Independent check of history, erasure and investigations](independent-check-history.md)

@@ -24,7 +24,7 @@ Every agent still polls every server. Dividing the polls would have let an agent
 
 ## Measurements
 
-The method is in [the manual](../docs/repair-agents.md#figures). The old version ran after the new one, not alternately.
+The method is in [the manual](../docs/measurements.md#several-repair-agents). The old version ran after the new one, not alternately.
 
 | Agents | Before: seconds; copies of each record | After |
 |---|---|---|

@@ -14,7 +14,7 @@ A server with 3.3 million records got 6,000 a second from two agents, and an age
 | The catch-up's own listings vouch, and values are fetched by ID | Chosen. A version already contains the digests of its value and table. The same page shows that the target is current, so a partition becomes active after one pass. No source can omit a record, and an interrupted refill resumes for free. |
 
 The first option survives as a compression: members send a digest of their page, and the page itself only if that differs.
-The safety argument is in [the manual](../docs/bulk-copies.md#why-it-is-safe).
+The safety argument is in [the manual](../docs/recovery.md#why-it-is-safe).
 
 Only active members vouch. Recovering ones would probably be safe, as they are in a read, but they matter only in the first seconds after a power loss.
 
@@ -59,11 +59,36 @@ A quarantine never copied ahead, so its records already bypassed the administrat
 - **Six of the first 19 mutations survived their tests.** Mostly the copy during the 2.2 s wait had made the mistake, and the pass corrected it. The scripts now prevent early copies.
   For the same reason every third seed refuses FetchBatch, so that the catch-up's read keeps its coverage.
 
-## Open
+## Yielding to clients (bulk-1)
 
-**bulk-1.** The window accepts 500 ms of queueing, and knows nothing of clients. Where they share a saturated link or CPU with a refill, their reads wait in that queue.
+The first window accepted 500 ms of queueing, because it timed whole batches, and an fsync may take that long. Where clients shared a saturated link or CPU with a refill, their reads waited in that queue.
 On ten cores for everything, the read p99 rose from 3 to 30 ms, and on an overloaded host from 6 to 736 ms, against 94 ms beside release 0.5.0's slower refill.
-A lower delay target would collapse on disks with uneven fsyncs. A better signal is the queueing delay that clients already report to servers, which a source could pass on in its replies.
+
+| Option | Outcome |
+|---|---|
+| A lower limit on the whole batch | Not built. It would collapse on disks with uneven fsyncs. |
+| Sources pass on the queueing delay that clients report | Not built. It needs a new field, lets a liar slow every refill, and reacts only after clients have suffered. |
+| Time the requests that need no fsync: the download, and an empty batch to the target | Chosen. They wait in the same links, CPUs and disks as a client's request. The 500 ms now apply only to the upload. |
+
+The allowed delay is 10 ms, and more for a small window, so that several agents converge to equal windows. It counts from the delay under the smallest window, so a queue that others cause stops no refill.
+
+| Case | Before | After |
+|---|---|---|
+| Simulator, all requests share 1 Mbit/s: median and highest read | 118 and 216 ms | 26 and 427 ms |
+| Simulator, only the target's site shares it | 122 and 157 ms | 32 and 53 ms |
+| Four agents at 200 Mbit/s and 20 ms refill 335,000 records of 2 KB | 10.4 s | 10.6 and 10.5 s |
+| The clients' read p99.9 and write p99.9 meanwhile | 42 and 419 ms | 24 and 41 ms; 21 and 33 ms |
+| One such agent | 36.6 to 38.4 s, measured earlier | 37.4 s |
+| Without a limit on the links: one agent; two | 8.7 s; 5.6 s | **10.5 s**; 5.4 s |
+| The clients' read p99 meanwhile | 11.5 ms; 12.5 ms | 6.2 ms; 14.3 ms |
+| 1 million small records, no delay, ten saturated cores: time and read p99, two runs | 7.6 and 7.7 s; 24 and 21 ms | 7.4 and 7.7 s; 20 and 23 ms |
+
+The last row shows the limit of the method: a queue of 10 to 20 ms is allowed, so nothing changes where it was no longer. The overloaded host was not reproduced.
+The highest reads of the first row waited for listings, which the window does not cover. One page's requests to ten members take 0.4 s on that link.
+
+The expected-failure test could never have passed: it read the clock after a wait that polls every 100 ms, and demanded less. It now times the read itself, and also checks the median and the target's link. It fails with the old window.
+
+## Open
 
 The cost to clients was measured only with all servers on one machine, where nine sources compute each listing's digest at the same moment.
 

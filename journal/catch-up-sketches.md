@@ -49,7 +49,7 @@ The machine's other cores were busy, most of all during the first row. The rows 
 | Code | Reboot of 60 s | Received by agents | Power loss | Received |
 |---|---|---|---|---|
 | Release 0.5.0 | 94.9 s | 2,778 MB | 15.9, 16.7, 21.3 s | 26, 77, 370 MB |
-| With sketches, [the faster replay](replay-speed.md) and [batched copies](../docs/bulk-copies.md) | 9.1 s | 172 MB | 11.9 s | 12 MB |
+| With sketches, [the faster replay](replay-speed.md) and [batched copies](../docs/recovery.md#bulk-copies) | 9.1 s | 172 MB | 11.9 s | 12 MB |
 | Also with listings as digests, the kept sketch, and the two changes below | 6.8, 6.9, 7.3, 7.9 s | 62 to 64 MB | 10.5, 11.4, 11.8, 14.2 s | 4, 7, 7, 28 MB |
 
 The replay takes 3.7 s of the reboot and the fixed wait 2.2 s. The agents send another 22 MB. From the start until the server is active, the read p99 was 25 to 33 ms, against 4.7 ms without a fault;

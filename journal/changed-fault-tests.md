@@ -433,6 +433,37 @@ Nobody else has checked its two additions.
 | `checkEvictedOutcomes` (945ea40d) | The earlier reviewer's other restoration | Confirmed: a request counts as applied only if a chain of Stores leads from its value to one that has taken effect. |
 | Other changed lines in the tests of the transports, the queue, the collector, history and erasure | Renamed fields, new parameters and messages | As strict |
 
+### The last changes before release 0.6.0
+
+The model-run tester of [the final check](independent-check-0.6-final.md), which wrote none of these, read their diffs. A verdict rests on reading unless it names a run.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `TestStolenWorkstationIsListedAndReverted` (409eed89, 534a0b53, cde44df9) | It first expected one more row, then not, and now ignores a read of each of two blindly written keys. | **Weaker** than at b950e432, by those two rows, and loosened after it had failed. The manual allows them, so the exact list was the test's own error. It no longer fails if every Query is journaled as a read. The rest is exact. |
+| The product's part of 534a0b53 | No Query was journaled, to make that test stable. | **It weakened the audit, and the test still failed.** A Query can fetch the value. 06086bf5 has reverted it, and added a test of which requests count as reads. |
+| `FuzzOpen` (8aafa8a8) | The earlier reviewer's restoration | Confirmed, but **slightly weaker** than before 568a6674: two encodings of one compressible plaintext would pass. Short inputs still get the comparison of bytes. |
+| `TestWriteIgnoresInflatedCounters` (8aafa8a8) | The earlier reviewer's other restoration | Confirmed as strict: six replies and a tick give no result, and seven give counter 1. It no longer shows that the seventh reply suffices without a wait, which c34f3878 changed on purpose. |
+| `TestWindowsFollowTheRouteAndNotAPastCongestion` (c34f3878, bf5d9a8c) | A constant of 5 ms was renamed. A route that is 10 ms longer shortens the window by 4.5 to 5.5 ms instead of 9 to 11. | As strict. The product now subtracts half a round trip, and the tolerance is 10% as before. |
+| `startServerMaintenance` (94a6d876) | It skips stopped servers. | As strict. Its only earlier user stops no server. |
+| `scenarios/fault-onset.toml` (054faf71) | It measures the peak and offers 70% of it. The pause lasts 2 s instead of 3, and the run 9 s instead of 15. `max_onset_ratio` is new. | Stricter, because it had no limit, and only a fault's first second counts. The baseline is now 3 s of the same run, so a noisy baseline raises the limit. |
+| `TestLostProbeCostsNeitherATimeoutNorADial` (900fd87a) | It allows 1 s instead of 0.9 s under ballots. | **Weaker. Restored** to 0.9 s by 997fbb10, which fixed the product (slow-link-3). The script is still the narrower one of bf36c3d. |
+| `TestKilledConfirmationCanBeUndoneAndAdmitsNoThirdPerson`, `TestNothingAfterAKilledSwapMixesTwoPersons` (67327991) | Three imports after a killed confirmation dismiss the unfinished run, and one may be refused. | As strict. The three must still succeed, and the checks of the charts are unchanged. `TestInterruptedBindingChangeAdmitsOnlyItsRepetitionOrUndo` requires the new refusal. |
+| The binding models (67327991) | Steps moved into functions. Five seeds are no longer expected failures. | Stricter. The draws and the oracle are the same, and a new model adds interruptions. |
+| `TestWrittenReferencesAreServedAsSent` (f790f078) | Its new references to Medications moved to a test that requires their refusal. | As strict. Accepting them was fhir-1. |
+| The scenarios of `returned_disks_test.go` (2b427364) | Replacements that "serve" now get a floor that one witness knows, instead of only an Activate. | As strict. A directory without a floor accepts no write, so the former set-up could lose none. The assertions are the same, and core4-3's test must now pass, also with a restarted agent. |
+| `TestEveryTransitionKeepsTheInvariants` (2b427364) | Two invariants exempt the event Reinstated. | **Weaker by that event**, as the new design requires. A new invariant confines it to a source whose latest event was the mark of a replaced directory. Whether an agent may send it rests on seven new mutations. |
+| `TestSettleByIDEndsAForgeryBesideASilentMember` (6fffc36e) | This expected failure was replaced by two passing tests. | Accepted. It demanded a deletion by ID alone beside a silent member, which promise T4 forbids. With the key, the same script must succeed within the progress limit. **By ID alone the record still stays unavailable.** |
+| `TestRecoveryFinishesInTwoMinutesDespiteOneSlowLiar` (6fffc36e) | It is no longer an expected failure. | Stricter, with the same script and limit |
+| The simulator's `checkHistory` (f67ddc36) | A third search runs before the full one. | As strict. It only prunes legal steps of the same specification, so each order that it accepts is a linearization. |
+| `TestIncompleteReplyBehindAnUploadMovesToTLS` (42000e0c) | This expected failure of transport9-1 was deleted. | Accepted. It never passed, and it required one rejected remedy. `TestReadsBesideAnUploadKeepTheDownlinkQueueShort` checks the traced cause. **No test in CI checks that the uploads finish**; only the author's runs on a real link show that. |
+| The writes of slow-link-1 (450b49ee) | They are no longer an expected failure. | Stricter, with the same limits |
+| `TestRefillYieldsToClientsAtASharedBottleneck` (0bd15fa2) | It times the read itself, instead of a wait that polls every 100 ms. A median and a second bottleneck are new. | Stricter. The limit of 100 ms is the same, and the former expected failure could never have passed. `measureRefill` no longer counts batches without a copy, so it does not bound those probes. |
+| `TestWindowKeepsTheQueueOfASlowDiskShort` (0bd15fa2) | The test and its constant were renamed. | As strict. The constant is still 500 ms. |
+| The simulator's `listOperations` (f4c89ff6) | It keeps an unfinished write from which a version that took effect descends. | **It accepts more histories**, and rightly: the promises let such a write take effect. The exception needs an evicted table and a recorded descent, and its test has a case that must fail. |
+| The mutation `bulk-copy-settles-for-lying-listings` (d62df5c7) | It names a new test. | As strict. The former test is unchanged. |
+| The binding models and `TestNothingAfterAKilledSwapMixesTwoPersons` (cfa4ae77) | A restore may be refused while a change of bindings is unfinished. | Accepted. The checks of the charts are unchanged, refused restores do not count as coverage, and a new seed requires the refusal. **Slightly weaker:** nothing checks that a refusal was due. The models draw only `--overwrite`, so **they do not test the plain restore that stays allowed at that moment.** |
+| The renewal in `test/fhir-clients` (cfa4ae77) | The copy with a reference must be refused, and the renewal contains its drug. | As strict for today's API. It no longer shows that import keeps a Medication which only a client's entry references. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:

@@ -29,7 +29,7 @@ The fourth rule, that a patch checks its guard before it is announced, still has
 | `TestWriteOfUnknownOutcomeIsDatedByItsCall` | Weaker. It tested the simulator's checker, whose `calledAt` now has no direct test. |
 | `TestSettleWaitsForACommitThatItsFetchOvertakes` | It probably tests little, because `settle` now installs its choice, and awaits no Commit. |
 | `TestReleasedCookiesNeedNoHandshake` | It covers only cookies of release 0.5.0, which is the only earlier one that can connect. |
-| slow-link-1, slow-link-2 and slow-link-3 | Each keeps its original limit as an expected failure, and has a row in the known issues. **Weaker until they are fixed:** slow-link-2 has no passing limit, and the two cases of slow-link-1 share one expected failure, so either can get worse unnoticed. slow-link-3 keeps a passing limit of 1 s instead of 0.9 s. |
+| slow-link-1, slow-link-2 and slow-link-3 | Each kept its original limit as an expected failure. slow-link-1 and slow-link-3 have since been fixed, and pass at those limits. **Weaker until it is fixed:** slow-link-2 has no passing limit, so it can get worse unnoticed. |
 
 ## The checker's allowance for simulator-42: 8668b7e2
 

@@ -4,7 +4,7 @@
 
 At 10a8415, a new map made 89% of the operations fail on a fifth of the contract's machines, with 1.4 million dials in 40 s. A power loss and a cold start did
 the same. Fourteen paths opened a connection, five loops sent a request again under two budgets, and the transport read the global clock, so it had never been simulated.
-[Connections](../docs/connections.md) describes the result. [client-load-simulation.md](client-load-simulation.md) has its load under simulated time, and [client-thresholds.md](client-thresholds.md) what fails without each timer and threshold.
+[Connections](../docs/transport.md) describes the result. [client-load-simulation.md](client-load-simulation.md) has its load under simulated time, and [client-thresholds.md](client-thresholds.md) what fails without each timer and threshold.
 
 ## Decisions
 

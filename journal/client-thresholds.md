@@ -227,7 +227,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | Buffer sizes | `readBufferBytes`, `blockingReadBytes`, `handshakeReadBytes`, `typicalFrameBytes`, `vectorLength`, `maxDatagramBytes`, the 256 slots for contended records |
 | Encodings and scales | `slotBits`, `memberShift`, `phaseShift`, `hedgeMarginScale`, `recordHeaderBytes` |
 | The gains of moving averages | 1/8 and 1/4 from RFC 6298, and 1/4 for the base round trip and the deadline filter |
-| Limits of the [datagram format](../docs/datagrams.md), which servers enforce | Those of `internal/transport/datagram` |
+| Limits of the [datagram format](../docs/transport.md#datagrams), which servers enforce | Those of `internal/transport/datagram` |
 
 ## What the exercise showed
 

@@ -1,7 +1,7 @@
 # Review of the datagram construction
 
 The datagrams use standard primitives, but the cookie, the sealing and the state around them are this project's own.
-A separate model instance, which wrote none of that code, read docs/datagrams.md, internal/transport's datagram path, internal/rpc and the wiring in
+A separate model instance, which wrote none of that code, read docs/transport.md, internal/transport's datagram path, internal/rpc and the wiring in
 internal/server and internal/coordinator. It is a code review with tests, not a proof or an audit by a cryptographer.
 The reviewer also wrote the fixes, so those have had no second reader.
 

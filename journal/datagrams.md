@@ -3,7 +3,7 @@
 ## Problem
 
 40,000 workstations and 240 servers need 9.6 million TLS sessions. With them, 11% of operations failed at the contract load, and workstations were not served
-within 90 s of a power loss. docs/datagrams.md specifies the replacement.
+within 90 s of a power loss. docs/transport.md specifies the replacement.
 
 Every time below is from one shared 32-core machine at a load average of 35 to 47, over loopback with emulated links, so it is noisy.
 

@@ -10,7 +10,7 @@ A case is a limit of the fault model only if it passes both of these tests:
 1. **It has a twin.** Some run inside the fault model gives the deciding program exactly the same inputs, and needs the other answer.
 2. **Refusing both is worse.** The twin is ordinary use, or a fault that the store promises to mask.
 
-Seven cases pass. [The manual](../docs/limits.md) states them. Each keeps its test as an expected failure, so a change in its behavior is noticed.
+Seven cases pass. [The manual](../docs/guarantees.md#limits-of-the-fault-model) states them. Each keeps its test as an expected failure, so a change in its behavior is noticed.
 
 ## KB9: a group restarts from snapshots that no agent can date
 
@@ -18,6 +18,9 @@ Seven cases pass. [The manual](../docs/limits.md) states them. Each keeps its te
 - **The twin.** Nobody wrote w, all ten lose power, and two liars forge w. Liars may have the encryption keys.
 - **Same inputs.** In both runs eight servers report the state before w, two report w, and the agents' files have the same positions. The twin requires that w is never returned (promise 3).
 - **Refusing both** lets two liars block every record of their groups after each power loss, which breaks the progress guarantee. The case has eight servers with stale data, where b liars and one old disk are masked.
+- **With several agents.** A model-run tester showed the case on real processes with two agents. Four of six servers ran on empty directories and accepted w while the second agent was down, and returned to their volumes while the first was down.
+  The second agent then has the inputs of a plain restart of those four beside a stopped agent. Refusing both would stop every restart while any agent is down.
+  Agents that exchanged their positions when they both run would not help here, because they never do. The manual had said "no agent", and now says "a running agent".
 - **Test:** the expected failure in `internal/harness/simulation/old_disks_test.go`.
 
 ## network-5: a write quorum of retired servers lies to an isolated client

@@ -1,6 +1,6 @@
 # The contract at 0.2.0
 
-Single runs on a development build, by [the manual's method](../docs/scale.md#hardware-and-method). The hosts took up to 37% of the machines' CPU time.
+Single runs on a development build, by [the manual's method](figures-0.3.0-scale.md#hardware-and-method). The hosts took up to 37% of the machines' CPU time.
 
 ## The contract
 

@@ -93,4 +93,4 @@ and one success in 12 is a write. Release 0.4.0 reached 98% there. The two chang
 Two of six runs of `fault-onset` missed their target at the kill, and the cause is unknown. Both were on one machine, and a small run did not reproduce them.
 The load process is nearly saturated at 70% of the closed loop's peak, so any brief extra cost builds a queue: one healthy second of another run had a read p99 of 293 ms.
 That also makes the healthy p99.9 high, and the target easier than it would be on separate machines. Two leads are open. While the killed server still ranks among the first x,
-reads ask all n for three values. And an operation whose first request fails has no flat round.
+reads ask all n for three values. And an operation whose first request fails has no flat round. [A later analysis](peak-throughput.md#the-tail-after-a-fault) refuted the first lead, and found another cause.

@@ -1,6 +1,6 @@
 # Operator actions, starts and upgrades under load
 
-[Scale](../docs/scale.md#the-contract) has the current figures and the machines. This page has their builds, and the runs that failed on the way.
+[Scale](figures-0.3.0-scale.md#the-contract) has the current figures and the machines. This page has their builds, and the runs that failed on the way.
 Times are the read p99 of the worst second, in ms, on the one-fifth bed.
 
 ## A new map

@@ -50,14 +50,56 @@ Not built: a scan of the versions that precede an archive's first start, and a l
 - A history of 60 values of 1 MB timed out, because each page waited for the journals.
 
 The test of a stolen workstation later failed once, because a blind write under `Patient/` was listed as a read only in some runs. Its Query counted if it asked for a value, which the client probably requests from only b+1 members, who can include the liars.
-No Query counts now. The test then failed the other way, on a row for a blind write. Such a write can also send a Prepare or a Fetch, which a server cannot tell from a read; which one it sent there was not traced.
-The manual allows that row, so the test now accepts it for its two blind writes, and is exact otherwise. Nobody else has reviewed that change.
+Counting no Query did not help, because such a write can also send a Prepare or a Fetch, and it let any client read unlisted. A reviewer had it reverted.
+The manual allows that row, so the test accepts it for its two blind writes, and is exact otherwise.
+
+## The tester's leads
+
+Each was real. A test of the archive beside ten real journals reproduces the first three.
+
+| Lead | Cause | Fix | Rejected |
+|---|---|---|---|
+| Retention deleted the current value after `recover`. | An expired Commit deleted all lower versions, although the recovery had dropped it. | Each Commit has an epoch that preceded it. One from before the record's generation deletes nothing, unless a read shows that its version is still current. | A read at every expiry doubles the archive's requests. Comparing times misses a version that an old disk makes current again. |
+| A cut-off archive stored a failed write after an erasure. | The erasure marked only the versions that the archive knew. | [Such a write needs a Commit](erasure.md#decisions). | |
+| A killed archive lost values that it had served. | The database has no write-ahead log. | A query flushes it first, if the record has a new value. Concurrent queries share the flush. | A flush for every query makes a file for each. |
+| An acknowledged write was `replaced`, and such entries had values. | A writer that learns its outcome from a successor sends its version again as replaced, even if that was stored and read. Without its Commit, that decided the effect. | A version that b+1 members have stored is never `replaced`. It is `uncertain` without a Commit or a successor. | |
+
+The first fix showed a related fault. After a recovery, an erasure's tombstone hid the values of later writes with lower ETags. It now applies only within its generation, and each erased version has its own mark.
+
+A second tester found that `revert` wrote a chart's records in any order, so that a known patient's allergies could read as empty. It now plans all records first, and writes them in the order of an erasure or a restore.
+
+## Cost
+
+The target is 5% of the CPU of `workstations`. Three runs on ten shared cores had shown 0.5, 5 and 8%, which was noise.
+The following are alternated runs of 20 s on 32 idle cores, each with and without an archive, at 13,730 operations/s.
+
+| | Added to all processes | Added to the agents (µs for each operation) | Added to the servers (µs) | Read p99 with an archive (ms) |
+|---|---|---|---|---|
+| Before | 5.6, 11.2, 10.1% | 65, 70, 66 | -5, 44, 41 | 4.7, 4.1, 4.3 |
+| After | 2.1, 2.5, 2.1% | 30, 21, 26 | 7, 8, 7 | 3.7, 3.6, 3.4 |
+
+The host was busy during the first run without an archive. The changes were not timed one by one. Their shares come from single profiles at 2,000 to 4,000 operations/s:
+
+| Change | Share before | Share after |
+|---|---|---|
+| A value needs no lookup in the database, unless its record was erased or the archive has restarted. The memtables had also used up the whole block cache. | 22% of the agent | Not in the profile |
+| The votes on reads have no pointers, and those on writes allocate less. | Tally 17%, collector 15% | 15% and 10%, of a smaller total |
+| The database does not compress, has larger blocks, and compacts its first level less often. | Flushes and compactions 20% | 8% in a run of 40 s, which postpones some |
+| A journal is a ring of chunks without pointers. | Appending 1.6% of a server, collector 2.8% | 1.1% and 1.4% |
+
+The cost of a large archive is not measured. One run of 7 minutes, on three cores of an overloaded machine, failed 300,341 operations and is void. No control without an archive was run.
+Flushes and compactions were 16% of its agent's profile, with an archive of 185 MB.
+
+Not built: fetching values in batches. Single fetches are now about a third of the archive's time, but a batch returns only current values, so it would be a second path.
+Pebble's separate files for values would save compactions, but they outlive the compaction of their keys, and so an erasure.
 
 ## Checks
 
 `TestEveryAcknowledgedWriteIsConfirmedOrInAGap` runs the tally and the coverage under crashes, silences and restarts of the archive. Six rules were broken by hand, and a test failed for each.
 The first model missed two of them, late reads and resuming at the latest checkpoint, because all acknowledgements of a write had the same time. It now spreads them over 2 s.
 No test fails without the explicit compaction after an erasure, because Pebble's own compaction removes the values of so small a database too.
+
+`TestOverflowOfTooManyJournalsIsAGapThatAnotherArchiveFills` overflows four real journals. One archive then names the gap, and a second one, which has missed three, has the write.
 
 On real processes, two liars falsified their journals while two servers and an archive were killed and a server left the cluster. All 1,798 acknowledged writes had their verified writer, and 1,797 their value. There was no gap.
 

@@ -66,6 +66,37 @@ Each row adds to those above it. Times are p99 in ms.
 
 The bursts ran on real processes before the last four rows. The two middle real runs had 40% of the scenario's load. The model missed those two causes, because its editor happened to be equally far from most members. It now has an uneven one.
 
+## The early delivery that never ran
+
+`mass-casualty-edited` had a read p99 of 60 ms on real processes, and 38 ms in the model. The first guess was the tickets' CPU time.
+But the reads of other records had the same p99, which pointed to the servers' links, and a change of the early delivery moved the model and not the real run.
+A write with a guard delivers nothing early, and package `records` passed a guard with every write. So each Commit still woke 200 writers, whose values filled the links.
+
+| Change | Model: `burst-edited` reads; Puts | Model: `hot-mixed-edited` Puts |
+|---|---|---|
+| None | | 144 |
+| A plain write that skips an earlier one polls again, instead of reading and sending a Prepare first. | 37.9; 152 | 136 |
+| A write delivers as soon as q members have told it to wait, instead of at a random moment within two round trips. | 31.2; 129 | 130 |
+
+The table has p99 in ms, from one to three seeds. The next one has three alternated runs on real processes and 32 cores. The host disturbed its first pair.
+
+| Figure, ms | Before | Both changes, and a guard only where the caller has one |
+|---|---|---|
+| `mass-casualty-edited`: read p99 | 104, 63, 62 | 68, 41, 43 |
+| The burst's writes: p50 | 143, 134, 129 | 101, 95, 94 |
+| Repeated datagrams, as a count | 8,472, 8,139, 8,064 | 771, 146, 162 |
+| `hot-mixed-edited`: write p99 | 174, 162, 165 | 152, 134, 152 |
+| Its read p99 | 29.4, 29.4, 29.5 | 29.2, 29.2, 29.2 |
+
+With the guard still in place, the two changes gave a read p99 of 61, 61 and 61 against 67, 61 and 60, and a write p99 of 153, 164 and 155 against 172, 166 and 165.
+A gateway's writes always have a guard, so they still deliver late.
+
+## Large lists
+
+With entries of 1 KB, the list of `SustainedPatches` exceeds 128 KiB. Its read p99 was 112, 112 and 113 ms, against 89 in each alternated run of release 0.4.0.
+A reader requested the value in a datagram, was told that it does not fit, waited for that request's timeout, and only then dialed.
+The members' pages state the size, so the request now takes a connection at once, which gives 81, 80 and 83 ms against 91. Why release 0.4.0 paid that cost less often was not traced.
+
 ## Rejected
 
 - **Counting a proven liar as a holder of everything.** It could have claimed that itself, so seven correct members would be a quorum. But a write would then be acknowledged with fewer than q copies, a repaired server's old proof would still count, and a careful liar gives no proof.
@@ -74,9 +105,9 @@ The bursts ran on real processes before the last four rows. The two middle real 
 
 ## Open
 
-- **hot-1:** [a Put of an edited hot record](bugs/puts-of-an-edited-hot-record.md) takes 2.5 times as long as in 0.4.0.
-- `mass-casualty-edited` has a read p99 of 59 ms on real processes, and 35 to 40 ms in the model. The difference was not traced. The tickets' messages and CPU time are the likely cause.
+- **hot-1:** [a Put of an edited hot record](bugs/puts-of-an-edited-hot-record.md) takes 2.2 to 2.5 times as long as in 0.4.0.
+- The model gives 110 conditional writes a second of one record a p99 of 140 ms beside two faults. Nine in ten end in a conflict after three rounds: a declined Prepare, a ticket and a read.
 - A liar that answers a Prepare correctly and refuses the Store still costs an idle writer a third round, and costs the overlapping reads a second.
-- Beside a paused server, with another one restarting every 4 s, 20 writers give a read p99 of 388 ms in the model (`burst-with-restarts`), and 903 ms without pacing. The cause was not traced.
+- Beside a paused server, with another one restarting every 4 s, 20 writers give a read p99 of 388 ms in the model (`burst-with-restarts`), and 903 ms without pacing. In the one seed that was traced, every read above 80 ms fell into 0.6 s in which the previously restarted server was still catching up. Three members were then out, so no write quorum existed.
 - With a few near members and the others 140 ms away, writers preempted each other for a minute in one of 4,500 seeds. A turn's protection now follows the q-th member, up to a lease. For 18 concurrent Updates at 100 to 200 ms, that halved the preempted Stores in 24 seeds (72 to 39), but the slowest seed still took 17 s.
 - In one of 3,000 seeds, a client's own limit on concurrent operations delayed each Prepare beyond its ticket's lease, so no turn was ever used. Demoted tickets should now let other clients pass. Neither seed reproduces on a later commit.

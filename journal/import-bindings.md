@@ -120,3 +120,64 @@ Two blocks after an upgrade (import-lead-c) are consequences of the rule, and st
 
 - The undo of a rename by release 0.4.0 leaves the binding with the new name, so the former one is a conflict. That run has no revision to return to. Taking the person from the reverted `Patient` record would let a client's edit of that record change a binding.
 - A chart's owner stays blocked after an intruder from release 0.4.0 is unbound. Clinicians have seen and may have edited a mixed chart, and ending one source's dispute by another source's command is what triage-4 did in release 0.4.0.
+
+## Half-finished changes of bindings
+
+Five of the 50,000 seeds from 2300000 on mixed two persons (import-mix-1). Each earlier campaign had ended in one more special case, so these were sorted by the invariant that they break:
+**a chart has a patient's entries only while that patient is its member.**
+
+| Seed | What broke it |
+|---|---|
+| 2326091 | An import followed a killed unbinding. It bound the patient again, and also finished releasing it. |
+| 2342870 | An import finished a killed swap. Its undo returned to the middle of the swap, where both patients hold both charts. |
+| 2322412 | A killed undo had reserved a chart that still looked empty, and another source confirmed its patient for it. |
+| 2320979 | A restore brought back the entries of an undone run. Their rows name no patient, so the move left them. |
+| 2336908 | `--keep-stored` had kept an omitted entry. Its base is zero, so the move saw nothing to remove. |
+
+Two rules cover them:
+
+1. **No command overlaps a change of bindings.** Until an interrupted confirmation, unbinding or undo of those has finished, only its repetition or undo runs. `unfinished.go` has all such refusals.
+2. **The list, not the ledger, says what leaves with a patient.** Every entry of the source leaves unless its row names another patient, or a client has edited it. That deleted an exception from `MayBelongTo`.
+
+Letting the next command finish the change, as before, keeps a nightly import running. But its undo has no consistent state to return to, so an operator who interrupts a wrong
+confirmation would lose the undo to that import. A refusal without any exception can stop a source for good: the files may be lost, and a restored ledger forbids the undo.
+So an operator can still ask for the next command to finish the change. That path is fixed too: it does not release a patient that it binds again, and its undo is refused.
+
+`TestNoInterruptedCommandMixesTwoPersons` kills every second command, repeats killed commands later, takes that path, and mostly changes bindings.
+It also checks that the documented remedies let every source import again. It found nine more mixed charts:
+
+| Seeds | What broke the invariant | Fix |
+|---|---|---|
+| 15160, 15678, 23169 | The ledger was restored during a killed move, which then finished without the entries that had lost their rows. | Rule 2 now reads all lists of the former chart, so it also finds entries without a row. An unbinding pays those reads too. |
+| 30051 | A restore brought an undone patient's entries back into its former chart. An import removed them, the chart got another person, and that import's undo returned them. | An undo checks the chart of every entry that it returns, not only in runs from before bindings. |
+| 403675 | An undo applied the log of an earlier, finished undo again. A restored ledger no longer showed that the patient had left since. | An undo applies an earlier run's log only if that run's undo may have left a resource to it. |
+| 400944 | A `--keep-stored` line applied in the same command that finished a move. | No resolution keeps an unedited entry of a leaving patient. |
+| 800479 | `--keep-stored` kept an entry that a killed undo had yet to remove. The repeated undo ended the binding without it. | Rule 1 refuses that resolution during any interrupted undo. |
+| 106429, 608764 | The line of a move was passed again after undos, when the same claim meant that a reused ID kept its entries. | A line's digest includes the person whose entries would stay in the chart. Including the last change of the person covered only the first seed. |
+
+Reading the code showed two more faults. An undo checked its returns only before it began to write, so a concurrent confirmation could take the chart; the chart's conditional write now repeats the check.
+And an interrupted undo of a move could not be repeated beside a restored ledger, while it refused the command that resolves that conflict.
+Admitting that command was not enough (seed 303532), and left the undo to rely on a restored ledger. A restore now abandons such an undo, which leaves the same state as a restore from before it.
+In seed 302273, another source took a chart before a killed undo had reserved it, and that undo's source then stayed stopped. Rule 1 now also covers the charts that a source has left.
+
+A model-run tester's fuzzer, which also draws redacted allergies, found two charts that read as having no allergies:
+
+- Rule 2 let a leaving patient take the row of an arriving patient's redacted allergy, and with it the list's mark. A departure now leaves a resource that the export has for that list.
+- A restore brought back a chart that its patient had left. The next command removed the mark of its empty list, and left the `Patient` as a conflict. Such a `Patient` is now removed first.
+  Refusing that restore instead would also have refused the clients' lists of every chart whose import was undone.
+
+### Campaigns after these fixes
+
+| Check | Commit | Result |
+|---|---|---|
+| `TestNoChartMixesTwoPersons` and `TestNoSourceMixesItsPatientsWithoutResources` | 7a7c066e | 50,000 seeds from 2500000 on pass. At eaba1f19, 1,500 from 2700000 on pass. |
+| `TestCorrectMapsNeedNoConfirmation` | 7a7c066e | 50,000 seeds from 2600000 on pass. |
+| `TestNoInterruptedCommandMixesTwoPersons` | eaba1f19 | One of 5,314 seeds from 1000000 on [fails](bugs/restore-during-a-killed-swap-mixes-two-persons.md). Its finds have not stopped, so run it first after any change. |
+| The fuzzer of the real commands, with moves | d3ff2e4f | 242 of 243 seeds from 9900000 on pass. The other is [fuzzer-4](bugs/kept-medication-alternates.md). At eaba1f19, 90 from 9910000 on pass, and so do 9900138 and 9502023. |
+| The first import of `scripts/measure-bulk 500000`, with nine servers on one 32-core machine | 7454d9a7 | 14,890, 15,015 and 15,202 records/s in 411 to 422 MiB. Alternating runs of cde44df9, before these fixes, gave 13,904 to 15,239. |
+
+The fuzzer's checker raised nine false alarms in earlier seeds. It was changed for them, and a model-run tester reviewed the changes:
+
+- Five times a dry run listed the removal and the addition of one resource in a swap, where the checker expected their net effect. It now accepts that pair, and requires the command to count the same.
+- Once a dry run decided a killed command's write after the checker had read the list.
+- Three times a blind write brought back an entry that import had removed, and a client deleted it before any merge. Import never saw that entry, so the resource's return is an addition. The checker accepts that only for a new version.

@@ -37,7 +37,7 @@ Not built: holding a near member's follow-ups until 5 ms before its window ends,
 
 ## The final runs
 
-[Scale](../docs/scale.md#hot-records-and-congestion) has those of ef39347. With 4 cores a server's machine is 36% busy instead of 65%, and the reads follow the probe second by second:
+[Scale](figures-0.3.0-scale.md#hot-records-and-congestion) has those of ef39347. With 4 cores a server's machine is 36% busy instead of 65%, and the reads follow the probe second by second:
 
 | 4 cores | p99 of each second, ms |
 |---|---|

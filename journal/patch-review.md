@@ -1,6 +1,6 @@
 # Review of Patch
 
-A model that did not write the code reviewed [the safety argument](../docs/patches.md) against `internal/protocol/conditional`,
+A model that did not write the code reviewed [the safety argument](../docs/conditional-writes.md#patches-and-the-writers-queue) against `internal/protocol/conditional`,
 `internal/jsonpatch`, the servers' queue, the simulator and the mutations, and then used `Patch` on real processes.
 It is one reading with a few scripts, and no machine-checked proof.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 With `Update` at a round trip of 20 ms, 115 of 200 simultaneous editors failed, because a record took 8.5 updates a second. A conditional write is six
-round trips, so writers that take turns cannot do better. The winner has to carry the others' edits. `docs/patches.md` specifies what was built.
+round trips, so writers that take turns cannot do better. The winner has to carry the others' edits. `docs/conditional-writes.md` specifies what was built.
 
 ## Two designs, estimated on paper
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With [Paxos on the record](ballots.md), a Prepare makes the members refuse every Store in flight. A version that only some members hold can be neither excluded nor written back, so each reader needs several rounds.
-The prototype had no queue, and a hot record's read p99 rose from 44 ms to between 79 and 2,057 ms. `docs/patches.md` specifies the queue that was built.
+The prototype had no queue, and a hot record's read p99 rose from 44 ms to between 79 and 2,057 ms. `docs/conditional-writes.md` specifies the queue that was built.
 
 ## How a writer waits
 

@@ -4,7 +4,7 @@
 
 After the client's redesign, a hot record needed 5 s to recover from a pause of 3 s, 8 s from one of 30 s, and 5 s from a loss of bandwidth. The target is 3.
 
-All runs use [the wide-area bed](../docs/scale.md#hot-records-and-congestion), and are single runs on changing hosts unless stated. A temporary patch logged every request
+All runs use [the wide-area bed](figures-0.3.0-scale.md#hot-records-and-congestion), and are single runs on changing hosts unless stated. A temporary patch logged every request
 and reply of a sample of the slow operations, and each machine logged its CPU time, packets and counters every second.
 A series is the hot record's read p99 in ms for each second after the fault. It is normal below about 52.
 In the second table, a series for the bandwidth begins up to 0.8 s before the links are restored.

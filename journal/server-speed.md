@@ -128,7 +128,7 @@ Half of the requests then move to TLS, because their clients have 32 outstanding
 
 Shedding was designed and not built. A refusal saves little, because most of a read's cost is its datagrams and its session. Random drops would starve writes too, which need eight members twice.
 All servers could drop the same clients before decrypting, by a hash of the source address that rotates with the wall clock. But those clients repeat their requests
-until their deadline, and then bypass the rule over TLS. So a fix must also make clients give up early.
+until their deadline, and then bypass the rule over TLS. So a fix must also make clients give up early, which [the congestion window](overloaded-servers.md) does.
 
 ## Remaining distance
 
@@ -152,7 +152,7 @@ Reaching 0.4 needs another 28%. ChaCha20, polls every 2 ms and group commits eve
 Fewer packets for each operation, now about 29, would lower every row.
 
 On the TLS path, the profile of a scaled-down `peak` is flat too: 20% group commits, 13% writing replies, 13% lookups, 9% Stores, 8% compaction and other maintenance.
-Nothing here changed it measurably. Three alternated runs put its servers at about 71 µs per operation, against 55 for release 0.4.0. The cause of that difference was not isolated.
+Nothing here changed it measurably. Three alternated runs put its servers at about 71 µs per operation, against 55 for release 0.4.0. [A later analysis](peak-throughput.md) has the causes, and removed that difference.
 
 A value cache and a log with `O_DIRECT` were not built. Their prototypes saved 6% in `workstations`. With nine tenths of the log evicted, a request costs 1.6 times as much
 ([figures](../docs/performance.md#one-server)), and a cache of the process's own would take that memory from the page cache, which already holds the values.

@@ -124,13 +124,37 @@ Every write of these seeds runs in ballots. Every seventh seed starts with the d
 | Just after the deletion | 16,000 from 400,100,000 | 0 |
 | The same with `--steady-writers` | 4,000 from 401,000,000 | 2 stalls |
 | 17 later commits, from 2e840b6b to 8aafa8a8 | 128,000 between 400,200,000 and 400,500,000 | 1 stall, and 1 search without a result |
+| From the reinstatement of directories to 06f92b0a | 80,000 between 520,010,000 and 520,500,000 | 0 |
+| 06f92b0a with `--large-changes`, `--patches` and `--small-tables` | 8,000, 8,000 and 4,000, from 520,100,000, 520,200,000 and 520,300,000 | 1 error of the checker |
 
 Seeds 400306876 and 401001681 have the full lists of [simulator-41](bugs/full-pending-lists-starve-steady-edits.md), and precede its fix. In seed 401001099 the steady writers offer 3.4 times what the link carries: five values of 12 kB a second, to 14 members, at 2 Mbit/s.
 Writes keep succeeding there, but one client's remaining operations take about 5 s each and outlast the check.
 
 In seed 400460775 at fc87e799, Porcupine reached its limit of 2,000,000 steps. With 60,000,000 it finds a linearization. A `recover` in that seed loses every write, but one deletion that was replaced
-before anyone read it is not among the checker's losses. The search in version order therefore fails, and the full one is too long. The checker is unchanged, so such a seed is still reported as a violation.
+before anyone read it is not among the checker's losses. The search in version order therefore fails, and the full one is too long. A search between the two now allows any order of the writes, but still places each version's reads in call order and before the next write.
+It decides that seed in 3,497 steps.
+
+A process that ran many seeds grew to 3.8 GB after 400 of them. The product's pooled objects kept a reference into each finished run, and the next run took those objects.
+A run now cuts its references at its end, and the same process takes 0.5 GB. A CPU profile is flat otherwise: allocation takes 23%, and no function more than 6%.
+
+Seed 520301058 with `--small-tables` was reported as not linearizable, wrongly. A creation was refused on the pending value of a crashed Put, and a deletion then took that value as its base.
+The refusal's entry was evicted, so the checker left the Put out of the history. It now keeps an unfinished write from which a version that took effect descends.
 
 `maskstore-harness mutate` ran for all 166 mutations, with at most 200 to 4,000 seeds each instead of 200,000. Ten were caught by nothing, and are caught again:
 inspections or floors masked three flaws in their scripts, two mutations no longer compiled, one named a deleted test, and early copies hid four flaws of the bulk copies.
 For 15 others, the named test fails but 200 seeds gave no wrong answer; the full search was not run.
+
+At 7f08a8f8, which has the protocol code of the frozen release, `mutate --seeds 300` ran for all 190 mutations. A script or a seed catches each:
+
+| Mutations | Result |
+|---|---|
+| 168 | Caught as the command requires |
+| 3 without a script | Caught only with more seeds: by 419, 729 and 1,967 |
+| 10 | The script fails, but 300 seeds gave no wrong answer. On a commit of an hour earlier, a seed below 4,000 did. |
+| 9 | The script fails, and **no seed is known**. The default search of 200,000 seeds was not run. |
+
+The last nine are `first-committed`, `exclusive-cursor`, `skipped-epoch-is-ignored`, `change-waits-for-a-faulty-member`, `inspections-are-ignored`, `incomplete-member-counts-toward-quorum`,
+`store-needs-no-floor`, `index-confirms-no-batch` and `replay-commits-another-version`. The first two passed 4,000 seeds. With a burst in every seed instead of every tenth, seed 353 catches `exclusive-cursor`.
+Most bursts fill no page, because their writers time out or have to take turns. Giving them one common Query did not catch that mutation sooner, and was discarded.
+
+The script of `bulk-copy-settles-for-lying-listings` had stopped failing. The mutation now has its own, in which the first listings decide every record but show no stable version.

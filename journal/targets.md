@@ -1,7 +1,7 @@
 # Targets
 
-The current figure of each line under "Done when", by issue. Misses are bold. The methods are in [Scale](../docs/scale.md), [Patches](../docs/patches.md#figures),
-[Simulation](../docs/simulation.md#result) and [the campaigns](simulation-campaigns.md).
+The current figure of each line under "Done when", by issue. Misses are bold. The methods are in [Scale](../docs/scale.md), [Patches](../docs/measurements.md#concurrent-patches),
+[Simulation](../docs/testing.md#result) and [the campaigns](simulation-campaigns.md).
 
 ## 9: wrong answers, lost writes and endless outages
 
@@ -40,11 +40,11 @@ The bed runs are of ef39347, with 2-core servers, three runs each, and last 15 t
 
 | Line | Figure |
 |---|---|
-| 1 | **Not run for ten minutes.** 240 s with one site forging had no wrong answer or failure. |
-| 2 | **Missed.** At full size the read p99 was 32.7 to 41.0 ms during operator actions, where the fifth reply to a bare probe took 21.5. Two forging sites and loss were run only at one fifth. |
-| 3 | Normal 9 s after a power loss at one fifth, against 15. **Not run at full size, nor after an overload.** |
+| 1 | Ten minutes with two sites forging, pauses, bursts and a power loss had no wrong answer, and no failure outside the outage: see issue 38, line 5. The two cases of this line were not run separately. |
+| 2 | **Missed:** the read p99 of that run is 1.40 times the probe's, and its write p99 is 161 ms, against 75. Loss was run only at one fifth, on release 0.3.0. |
+| 3 | At full size no operation fails from 9 s after a power loss, **but the read p99 is not normal within 20 s**, against 15. **Not run after an overload.** |
 | 4 | No failure at one fifth. **Not run at full size.** |
-| 5 | 172 MiB and 49 descriptors, against 300 and 1,000. |
+| 5 | 202 MiB and 306 descriptors, against 300 and 1,000. |
 | 6 | **Not run.** |
 
 ## 14 and 20
@@ -86,15 +86,19 @@ Lines 1, 3 and 4 were run once more at f74c9fb with entries of 100 B, and the ra
 
 ## 35: import's bindings
 
-**Five of 50,000 new seeds [mix two persons](bugs/rare-sequences-of-imports-mix-two-persons.md).**
+| Line | Figure |
+|---|---|
+| 3 | Both mixing models pass 50,000 new seeds, and so does the model with correct maps, at 7a7c066e. Two later fixes changed restore's selection and a Medication's resolution; 1,500 more seeds pass after them. **A model that kills every second command [mixed two persons](bugs/restore-during-a-killed-swap-mixes-two-persons.md) in one of 5,314 seeds.** That is fixed too, after those campaigns. |
+| 3 | The fuzzer passed 242 of 243 new seeds, and 90 of 90 and fuzzer-1's after [the fix](bugs/kept-medication-alternates.md) of the other. **That is not 300 on the final code.** Import has ten conflict reasons, and stores 14,890 to 15,202 records/s in at most 422 MiB, against 8,000 and 512. [The journal](import-bindings.md#campaigns-after-these-fixes) has the methods. |
+| 4 | **The soak [failed](last-checks-0.6.md#the-soak-failed) on one timed-out write.** |
 
 ## 36: one write protocol
 
 | Line | Figure |
 |---|---|
-| 2 | Met in [four scenarios](../docs/performance.md#hot-records). **`SustainedPatches` has no valid run.** |
-| 3 | The write p99 of `edits` was 63 ms in one run. **The burst of 200 was not timed again.** |
-| 4 | **144,000 of 1,000,000 seeds** have run since the deletion, on changing commits, with no wrong answer. Seed 400460775 exceeds the checker's step limit, and is linearizable with 30 times that limit. |
+| 2 | Met in [all four scenarios and both sizes of `SustainedPatches`](../docs/performance.md#hot-records), at 0.35 to 0.90 times the read p99 of 0.4.0. The bursts ran at 7752f4d2, and the patches at d3ff2e4f. `hot-edits` and `hot-mixed` ran at 0456144b. |
+| 3 | Met at cde44df9, on ten cores. The write p99 of `edits` is 63 to 65 ms, against 227 to 240 in alternated runs. In 90 bursts each beside two faulty servers, 200 PATCHes through two gateways took at most 0.33 s, and 200 PUTs 0.27 s. **Concurrent Puts of an edited record have [2.2 to 2.5 times the p99 of 0.4.0](bugs/puts-of-an-edited-hot-record.md).** |
+| 4 | **511,000 of 1,000,000 seeds** [ran on the final code](last-checks-0.6.md). Four stall, and two are reported through faults of the checker. |
 | 5 | Met |
 
 ## 37: speed
@@ -103,31 +107,41 @@ Lines 1, 3 and 4 were run once more at f74c9fb with entries of 100 B, and the ra
 
 | Line | Result |
 |---|---|
-| 1 | **0.55 times the server CPU, against 0.4.** The read p99 is met, and **with conditional writes in two of three runs.** |
+| 1 | **0.49 times the server CPU, against 0.4.** The read p99 is at most 4.1 ms, against 5, also with conditional writes. |
 | 2 | Met in the median |
-| 3 | Met in the median. **One of three bursts missed.** |
-| 4 | **Every ratio is missed. The peak is 12% below that of 0.4.0,** because the servers cost more there, for an unknown reason. |
-| 5 | **Partly met** |
-| 6 | [The table](../docs/http-api.md#latency) exists. **The worst gap, the start of the command, remains.** |
+| 3 | Met: `mass-casualty` at 0.35 times the read p99 of 0.4.0, and `hot-edits` at 1.03 times the round trip |
+| 4 | **Every ratio is missed:** 1.9 times etcd's peak at 1/1.8 of its CPU, 1/3.7 of its read p99, 1/1.7 of its write p99, and 0.44 times its writes of one record. [The peak](peak-throughput.md) is 15% above that of 0.4.0. |
+| 5 | A pause and a kill: met in five runs; **in a sixth, a disturbed host made operations fail before any fault.** Twice the peak: 84 to 95% succeeds, and 85, **79** and 88% behind a queue. [Separate workstations](overloaded-servers.md) keep the writes of their peak. |
+| 6 | [The table](../docs/measurements.md#reads-and-writes) exists. **The worst gap, the start of the command, remains.** Of a `get`'s 15.6 ms at best, an empty Go program takes 2.8 and `--version` 10.5. Initializing 253 packages takes 5.2 ms, and none over 1 ms, so only a second, smaller binary would close it. |
 
 ## 38: the national target
 
 | Line | Figure |
 |---|---|
-| 1 | Met: see [Recovery](../docs/recovery.md#figures) and [bulk copies](bulk-copies.md). The disks were in memory. |
+| 1 | Met: see [Recovery](../docs/measurements.md#restarts) and [bulk copies](bulk-copies.md). The disks were in memory. |
 | 2 | Met at 200 Mbit/s for each agent. **Without a limit on their links, four agents are only 1.2 to 1.7 times as fast as one.** [Restore](restore-speed.md) is met. |
-| 3 | No failure without one of five regions. From 120 to 500 servers: ten copying epochs and 1.09 times the necessary copies, against 1.25. **From 240 to 1,000, only the plan and five epochs have run.** With 500,000 certificates, the last read of a quarantined workstation came after 0.04 s, and the next attempt 0.5 s later was refused, against 5. |
+| 3 | No failure without one of five regions. From 120 to 500 servers: ten copying epochs and 1.09 times the necessary copies, against 1.25. From 240 to 1,000: ten copying epochs and 1.16 times. **1,520 operations failed around the two minutes in which that run had only three shared cores.** With 500,000 certificates, the last read of a quarantined workstation came after 0.04 s, and the next attempt 0.5 s later was refused, against 5. |
 | 4 | Met with uniform keys. **Missed with Zipf keys in one run, at 98.2%,** for [a reason that no protocol with these promises avoids](third-of-sites-down.md). **Another never had five normal seconds in a row,** on a busy machine. The figures are in [Scale](../docs/scale.md#a-third-of-the-sites-down). |
-| 5 | **Not run.** [Two rehearsals](distributed-harness.md#results) were linearizable, and missed the latencies. |
-| 6 | **Not written,** because it needs line 5. |
+| 5 | [Both ran once](../docs/scale.md#the-contract), with no wrong answer, no lost write and no failure outside the outage. For the contract and the tenth, the read p99 is **1.40 and 2.9** times the probe's, against 1.2. An edit's p99 is **144 and 280 ms**, against 120. Latency is normal **not within 20 s** and after 13 s, against 15. The hosts were oversubscribed, and the builds lack [a few last fixes](distributed-harness.md#the-full-runs). |
+| 6 | [Written](../docs/capacity.md#the-national-target) |
 
 ## 40: history and erasure
 
 | Line | Figure |
 |---|---|
 | 1, 3 | Met in the [tests on real processes](history.md#checks) |
-| 2 | **Two kinds of data can [remain in an archive](../docs/erasure.md#limits). No test searches real servers' files after their compaction.** |
-| 4 | **0.5, 5 and 8% in three runs, against 5%** |
+| 2 | Met in the [tests on real processes](erasure.md#checks), with a simulated clock for the servers' compaction |
+| 4 | Met: 2.1, 2.5 and 2.1% of all processes in [three alternated runs](history.md#cost), against 5%, with no further round trip. Without the clients' CPU, it is 8 to 9%. The runs lasted 20 s, so a large archive's compactions are not included. |
+
+## 41: the code, the manual and the last checks
+
+| Line | Figure |
+|---|---|
+| 1, 2, 4 | Met |
+| 3 | A [model-run reader](manual-trial.md) completed the tutorial and four runbooks. **The manual has about 85,000 words, and its pages on scale still name old releases.** |
+| 5 | **KB41's tests still fail on an overloaded machine.** |
+| 6 | The five named bugs are fixed. [Fifteen of the 30 outages](outages-of-0.4.0.md) remain. |
+| 7 | [The checks](last-checks-0.6.md) ran, **with half of the seeds, and the soak failed.** |
 
 ## Noticed and left
 

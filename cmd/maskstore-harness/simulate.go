@@ -67,6 +67,7 @@ func newSimulateCommand() *cobra.Command {
 
 func runCampaign(command *cobra.Command, campaign simulation.Campaign, printsJSON bool) (err error) {
 	debug.SetGCPercent(simulation.GCPercent)
+	debug.SetMemoryLimit(simulation.MemoryLimitBytes)
 	bar := progress.NewBar(command.ErrOrStderr(), "simulating", int64(campaign.SeedCount), "seeds")
 	campaign.OnSeedDone = func() { _ = bar.Add64(1) }
 	startTime := time.Now()

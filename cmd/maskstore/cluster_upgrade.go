@@ -12,7 +12,7 @@ import (
 func newClusterFinishUpgradeCommand() *cobra.Command {
 	return addAdministration(&cobra.Command{
 		Use:   "finish-upgrade",
-		Short: "Enable writes in a cluster that release 0.4.0 or an earlier one has created",
+		Short: "Activate the current write protocol in an upgraded cluster",
 		Long: `Switch the cluster to the write protocol of release 0.5.0 and later. This cannot be undone.
 
 Until then, this release serves only reads of a cluster that release 0.4.0 or an earlier one has created.
@@ -58,7 +58,7 @@ func newClusterDeleteRegistersCommand() *cobra.Command {
 	var minAge time.Duration
 	command := addAdministration(&cobra.Command{
 		Use:   "delete-registers",
-		Short: "Delete what the write protocol of release 0.4.0 has stored besides the records",
+		Short: "Delete the obsolete auxiliary registers of an upgraded cluster",
 		Long: `Delete the auxiliary registers in which release 0.4.0 decided its conditional writes. No record changes.
 
 Until then, every write with a request ID also reads those registers, to recognize the repetition of

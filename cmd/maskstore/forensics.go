@@ -70,7 +70,12 @@ func (f *forensicsFlags) configureCommand(command *cobra.Command, run func(conte
 			return err
 		}
 		defer store.Close()
-		return run(command.Context(), store)
+		err = run(command.Context(), store)
+		if f.clientID == "" {
+			return err
+		}
+		// The output comes first, because a restored directory can lack a real client's certificate.
+		return cmp.Or(forensics.CheckIssued(admin, f.clientID), err)
 	}
 	addConfigFlag(command, provision.AdminConfigFileName)
 	addJSONFlag(command)

@@ -25,8 +25,8 @@ holders, and exits with 1. With one of them, it stores your choice as a new writ
 The record is suspended meanwhile, and stays so after an interruption until you run the command again.
 A record that a vote can decide needs no choice, and keeps its value.
 
-An ID may also belong to the state of a record's conditional writes. If no copy proves which record
-that is, name the record with --key.`,
+An ID may also be a lying server's invention, or an auxiliary register from before an upgrade.
+If no copy proves to which record it belongs, name the record with --key.`,
 		Example: `  maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a --values
   maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a --choose 0b7e3f4c9d2a41c8a5e6f70819203b4c`,
 		Args: cobra.ArbitraryArgs,

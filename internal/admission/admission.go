@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pickett.example/maskstore/internal/prefetch"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -83,7 +84,7 @@ func (c *Controller) Admit(now time.Duration, client uint32, request *wire.Reque
 	for _, flow := range [...]struct {
 		*isolator
 		number uint32
-	}{{&c.records, getRecordFlow(request)}, {&c.clients, client}} {
+	}{{&c.records, getRecordFlow(&request.Record)}, {&c.clients, client}} {
 		if !flow.usage.isDominant(flow.number) {
 			flow.addReport(received)
 			continue
@@ -105,6 +106,13 @@ func (c *Controller) Admit(now time.Duration, client uint32, request *wire.Reque
 		}
 	}
 	return decision
+}
+
+// PrefetchRecords starts loading what Admit will read of records.
+func (c *Controller) PrefetchRecords(records []wire.RecordID) {
+	for index := range records {
+		prefetch.LoadValue(&c.records.usage.sampleCounts[getRecordFlow(&records[index])%bucketCount])
+	}
 }
 
 // restrainRequest adds to decision what i imposes on a request of one of its dominant flows.
@@ -139,9 +147,15 @@ func hasOptionalWork(request *wire.Request) bool {
 // RecordUsage charges an executed request to its record and its client. byteCount includes the reply.
 func (c *Controller) RecordUsage(now time.Duration, client uint32, request *wire.Request, byteCount int) {
 	if count := drawSampleCount(byteCount, c.random()); count > 0 && request.Kind.IsRecordRequest() {
-		c.records.addSamples(now, getRecordFlow(request), count)
+		c.records.addSamples(now, getRecordFlow(&request.Record), count)
 		c.clients.addSamples(now, client, count)
 	}
+}
+
+// GetQueueingDelay returns the median of the latest reports that several clients confirm, or 0 if there is none.
+// A dominant client's reports do not count, because it causes its own queue.
+func (c *Controller) GetQueueingDelay(now time.Duration) time.Duration {
+	return c.clients.limiter.getQueueingDelay(now)
 }
 
 // Stats returns the totals.
@@ -176,7 +190,7 @@ func (i *isolator) addSamples(now time.Duration, flow uint32, count int) {
 }
 
 // getRecordFlow takes bytes of the record's ID, which is a keyed hash, that do not select its partition.
-func getRecordFlow(request *wire.Request) uint32 { return binary.BigEndian.Uint32(request.Record[4:]) }
+func getRecordFlow(record *wire.RecordID) uint32 { return binary.BigEndian.Uint32(record[4:]) }
 
 func (c *Controller) drawEvent(probability float64) bool {
 	return probability > 0 && float64(c.random()>>11) < probability*(1<<53)

@@ -106,6 +106,15 @@ func (l *limiter) updateUnrelatedDelay(now, median time.Duration) {
 	}
 }
 
+func (l *limiter) getQueueingDelay(now time.Duration) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now-l.reports[l.reportCount%medianReportCount].receivedAt > maxReportWeight {
+		return 0
+	}
+	return l.queueingDelay
+}
+
 // getPeriod returns the time in which the dominant flows may use their allowance once.
 func (l *limiter) getPeriod() time.Duration { return refusalThreshold + l.queueingDelay }
 

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 const (
@@ -227,6 +229,7 @@ func TestFailedSyncsAreCorrectedWithBoundedOutput(t *testing.T) {
 }
 
 func TestAuditLogUnderRandomFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for index := range uint64(100) {
 		seed := 125200000 + index
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -20,7 +20,7 @@ const OutcomeUnavailable = "audit_log_unavailable"
 // operationResume is the operation of the entry with which CheckHealth tests the log.
 const operationResume = "resume"
 
-// Entry is one line of the log. Its JSON names are a stored format, which docs/audit-log.md describes.
+// Entry is one line of the log. Its JSON names are a stored format, which docs/gateway.md describes.
 // The log sets Format, ID and Time.
 type Entry struct {
 	Format        int       `json:"format"`

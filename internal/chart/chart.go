@@ -1,5 +1,5 @@
 // Package chart lists the records in which import stores one patient's resources. Servers see no keys, so
-// a listing reads the key of every resource type. docs/listing.md describes the result for callers.
+// a listing reads the key of every resource type. docs/history.md describes the result for callers.
 package chart
 
 import (

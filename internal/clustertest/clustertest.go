@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // StartTimeout is how long a cluster may take to become active on a loaded machine.
@@ -42,6 +43,7 @@ func BuildBinary(t testing.TB, name string) string {
 
 func buildOnce(t testing.TB, name string, compile func(name string) (path string, err error)) string {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	if binaryDirectory == "" {
 		t.Fatal("TestMain did not call clustertest.Main")
 	}

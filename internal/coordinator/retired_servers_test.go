@@ -17,6 +17,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 var (
@@ -158,6 +159,7 @@ func (s confirmationScenario) hasMajorityOfWholeSites() bool {
 
 // TestRetiredWriteQuorumConfirmsNoMap has the one scenario in which no client can tell the old map from a current one.
 func TestRetiredServersConfirmNoMap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := *firstConfirmationSeed; seed < *firstConfirmationSeed+*confirmationSeedCount; seed++ {
 		runWithSimulatedTime(t, func(f *fixture) {
 			random, clientMap := rand.New(rand.NewPCG(seed, 0)), f.Map()

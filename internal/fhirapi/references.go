@@ -86,20 +86,17 @@ func (l *List) findEntriesByName(name fhir.Name) []*entry {
 // storedReferences gives the references that a client sends for one entry their stored form.
 type storedReferences struct {
 	baseURL string
-	// byServedText has the entry's current references, and a reference to each entry of the list.
+	// byServedText has the entry's current references, and a reference to each entry of the list that is no Medication.
 	byServedText map[string]string
 }
 
 func (l *List) newStoredReferences(e *entry) storedReferences {
 	references := storedReferences{baseURL: e.getBaseURL(), byServedText: map[string]string{}}
 	for _, other := range l.entries {
-		// A source's import looks for references only in its own entries and in those of clients.
-		hasOtherSource := e.stored.HasSource() && other.stored.HasSource() && e.getBaseURL() != other.getBaseURL()
-		if hasOtherSource && other.resourceType == medicationType {
+		if other.resourceType == medicationType { // see checkMedications
 			continue
 		}
 		served := other.resourceType + "/" + other.id
-		// Import keeps a Medication in the list while it finds a reference to it, and it understands these two forms.
 		forms := []string{string(other.getName()), other.fullURL}
 		if index := slices.IndexFunc(forms, func(form string) bool { return l.convertToServed(e, form) == served }); index >= 0 {
 			references.byServedText[served] = forms[index]
@@ -124,12 +121,12 @@ func (r storedReferences) convertToStored(served string) string {
 	return served
 }
 
-// checkMedications refuses a new reference to a Medication of this server unless the list has it and keeps it, because no reader of
-// the list could tell the drug.
+// checkMedications refuses a new reference to a Medication of this server. Its source can change or delete it,
+// which would change the drug that the client has stated.
 func (r storedReferences) checkMedications(resource []byte) error {
 	for _, reference := range fhir.ListMedicationReferences(resource) {
 		if _, isKnown := r.byServedText[reference.Text]; !isKnown && (reference.IsLocal || reference.IsRequired) {
-			return newError(ErrInvalidResource, "the reference %.128q names no Medication that this resource can use; "+
+			return newError(ErrInvalidResource, "the reference %.128q is new, and an import could change the Medication that it names; "+
 				"use medicationCodeableConcept or a contained Medication", reference.Text)
 		}
 	}

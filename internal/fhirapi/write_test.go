@@ -108,24 +108,37 @@ func TestEntriesWithoutAnIdentityKeepTheirIDsInUpdates(t *testing.T) {
 
 func TestWrittenReferencesAreServedAsSent(t *testing.T) {
 	record := newRecord(collidingEntries...)
-	north, south := getPrescription(t, record, 0), getPrescription(t, record, 1)
-	const path = "medicationReference.reference"
-	created, err := createResource(t, &record, string(north), "1")
-	requireError(t, err, nil)
-	changeOfDrug := []string{collectStrings(north, path)[0], collectStrings(south, path)[0]}
-	_, err = updateResource(t, &record, created.Resource.JSON, changeOfDrug...)
-	requireError(t, err, nil)
-	_, err = updateResource(t, &record, north, changeOfDrug...) // An import of south could remove that Medication.
-	requireError(t, err, ErrInvalidResource)
+	north := getPrescription(t, record, 0)
 	result, err := updateResource(t, &record, north,
 		`"intent"`, `"reasonReference":[{"reference":"Condition/1"},{"reference":"Condition/7.0123456789abcdef"}],"intent"`)
 	requireError(t, err, nil)
 	requireStrings(t, result.Resource.JSON, "reasonReference.reference", "Condition/1", "Condition/7.0123456789abcdef")
-	if actual, expected := listDrugs(t, record), []string{"warfarin", "insulin", "insulin"}; !slices.Equal(actual, expected) {
+	if actual, expected := listDrugs(t, record), []string{"warfarin", "insulin"}; !slices.Equal(actual, expected) {
 		t.Errorf("the drugs are %q, expected %q", actual, expected)
 	}
-	requireStrings(t, record.Value, "entry.resource."+path,
-		"Medication/1", "Medication/1/_history/2", "https://maskstore.invalid/south/Medication/1")
+	requireStrings(t, record.Value, "entry.resource.medicationReference.reference", "Medication/1", "Medication/1/_history/2")
+}
+
+func TestNewReferenceToAMedicationIsRefused(t *testing.T) {
+	record := newRecord(collidingEntries...)
+	storedValue := slices.Clone(record.Value)
+	north, south := getPrescription(t, record, 0), getPrescription(t, record, 1)
+	const path = "medicationReference.reference"
+	northDrug, southDrug := collectStrings(north, path)[0], collectStrings(south, path)[0]
+	_, err := createResource(t, &record, string(north), "1")
+	requireError(t, err, ErrInvalidResource)
+	_, err = createResource(t, &record, strings.Replace(string(north), northDrug, northDrug+`","display":"warfarin`, 1), "2")
+	requireError(t, err, ErrInvalidResource)
+	_, err = updateResource(t, &record, north, northDrug, southDrug)
+	requireError(t, err, ErrInvalidResource)
+	if !slices.Equal(record.Value, storedValue) {
+		t.Errorf("the list is %s, expected no change", record.Value)
+	}
+	contained := strings.NewReplacer(northDrug, "#drug",
+		`"intent"`, `"contained":[{"resourceType":"Medication","id":"drug","code":{"text":"warfarin"}}],"intent"`)
+	created, err := createResource(t, &record, contained.Replace(string(north)), "3")
+	requireError(t, err, nil)
+	requireStrings(t, created.Resource.JSON, path, "#drug")
 }
 
 func TestInvalidUpdatesAreRefused(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"mime"
 	"net/http"
 	"time"
@@ -120,10 +121,13 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName) (failure *problem
 	defer memory.reservation.Release()
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
 		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, func(records.Metadata) bool { return true })
-		if err == nil && !metadata.IsIncomplete && (!metadata.Exists || !chart.HasEntries(value)) {
-			return fhirapi.NewUnknownPatientError(name)
+		switch {
+		case err != nil || metadata.Exists && chart.HasEntries(value):
+			return err
+		case metadata.IsIncomplete: // only the entry of a Patient is written after the rest of its chart
+			return fmt.Errorf("%w: %s has no Patient, so the chart may lack other resources too", fhirapi.ErrIncompleteList, key)
 		}
-		return err
+		return fhirapi.NewUnknownPatientError(name)
 	}
 	failure = convertError(h.runOperation(c, operationExists, name.Key(), memory, 0, callStore))
 	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, failure)) != nil {

@@ -139,6 +139,14 @@ func TestFHIRFailureIsNeverAnEmptyResult(t *testing.T) {
 	f.putRecord(allergies7, `{"resourceType":"Bundle"}`)
 	f.putRecord("Patient/7/Patient", `{"resourceType":"Bundle","entry":[ ]}`)
 	requireOutcome(t, f.sendFHIR(http.MethodGet, search, ""), 404, "unknown_patient")
+	f.store.intercept = func(_ context.Context, key string) error {
+		if key == "Patient/7/Patient" { // the source has exported only a redacted Patient
+			return maskstore.ErrIncomplete
+		}
+		return nil
+	}
+	requireOutcome(t, f.sendFHIR(http.MethodGet, search, ""), 409, "incomplete_list")
+	f.store.intercept = nil
 	f.replaceAuditSync(func() error { return errors.New("the disk has failed") })
 	requireOutcome(t, f.sendFHIR(http.MethodGet, search, ""), 503, "audit_log_unavailable")
 }

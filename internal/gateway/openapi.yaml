@@ -308,7 +308,7 @@ paths:
           schema: {type: string, minLength: 1, maxLength: 512}
         - name: If-None-Match
           in: header
-          description: The last ETag that the caller has, which may be that of a 404. Without it, the request does not wait.
+          description: The ETag of the value that the caller has whole, which may be that of a 404, but not that of a PATCH. Without it, the request does not wait.
           schema: {type: string, minLength: 1}
         - name: Prefer
           in: header

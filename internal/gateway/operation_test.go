@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // newCutFixture returns a gateway on whose cluster the key "cut" has no quorum, and any other takes operationDuration.
@@ -35,6 +36,7 @@ func newCutFixture(t *testing.T, operationDuration time.Duration) *fixture {
 }
 
 func TestCallsWithoutAQuorumDoNotStarveTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		name                                    string
 		ratePerSecond, valueBytes               int
@@ -79,6 +81,7 @@ func TestCallsWithoutAQuorumDoNotStarveTheOthers(t *testing.T) {
 
 // When every operation is slow, interrupting some for others would only waste the cluster's work.
 func TestBatchesWithoutAQuorumDoNotStarveOtherBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const ratePerSecond = 100
 	for _, keyCount := range []int{minBatchWindow, batchWindow} {
 		synctest.Test(t, func(t *testing.T) {

@@ -3,10 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -94,16 +91,9 @@ func (c Client) ListActivity(ctx context.Context, query ActivityQuery) (events [
 // readActivity returns nil without an error if agent has no archive.
 func (c Client) readActivity(ctx context.Context, agent cluster.Server, query ActivityQuery) (all *Activity, err error) {
 	for next := &query; next != nil; {
-		encoded, _ := json.Marshal(next) // It has no value that JSON lacks.
-		requestCtx, cancel := context.WithTimeout(ctx, time.Minute)
-		body, err := c.SendRequest(requestCtx, agent, http.MethodPost, ActivityPath, encoded)
-		cancel()
-		if err == nil && len(body) == 0 {
-			return nil, nil
-		}
 		var page Activity
-		if err = cmp.Or(err, json.Unmarshal(body, &page)); err != nil {
-			return nil, fmt.Errorf("repair agent %s: %w", agent.ID, err)
+		if hasArchive, err := c.requestPage(ctx, agent, ActivityPath, next, &page); !hasArchive || err != nil {
+			return nil, err
 		}
 		if next = page.Next; all == nil {
 			all = &page

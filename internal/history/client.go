@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,6 +45,21 @@ func (c Client) callAgents(ctx context.Context, path string, input any) <-chan r
 		}()
 	}
 	return responses
+}
+
+// requestPage decodes one agent's answer to query into page, unless that agent has no archive.
+func (c Client) requestPage(ctx context.Context, agent cluster.Server, path string, query, page any) (hasArchive bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	encoded, _ := json.Marshal(query) // It has no value that JSON lacks.
+	body, err := c.SendRequest(ctx, agent, http.MethodPost, path, encoded)
+	if err == nil && len(body) == 0 {
+		return false, nil
+	}
+	if err = cmp.Or(err, json.Unmarshal(body, page)); err != nil {
+		return false, fmt.Errorf("repair agent %s: %w", agent.ID, err)
+	}
+	return true, nil
 }
 
 // Query merges the archives' pages. It returns early once isSufficient accepts the result.

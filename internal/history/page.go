@@ -40,10 +40,12 @@ type Entry struct {
 	// Time is the median of the clocks of 2b+1 members, or zero.
 	Time time.Time `json:"time,omitzero"`
 	// SenderIDs are the certificates that have sent the version as their own.
-	SenderIDs   []string `json:"sender_ids,omitempty"`
-	IsCommitted bool     `json:"is_committed,omitempty"`
-	IsReplaced  bool     `json:"is_replaced,omitempty"`
-	IsErased    bool     `json:"is_erased,omitempty"`
+	SenderIDs []string `json:"sender_ids,omitempty"`
+	// WasStored says that members have kept the version, so a read may have returned it, even if IsReplaced.
+	WasStored   bool `json:"was_stored,omitempty"`
+	IsCommitted bool `json:"is_committed,omitempty"`
+	IsReplaced  bool `json:"is_replaced,omitempty"`
+	IsErased    bool `json:"is_erased,omitempty"`
 	// Stored is the envelope, or nil if the archive lacks it.
 	Stored []byte `json:"stored,omitempty"`
 }
@@ -89,6 +91,7 @@ func MergePages(pages []Page) (merged Page) {
 func mergeEntries(entry, other Entry) Entry {
 	entry.Time = cmp.Or(other.Time, entry.Time)
 	entry.SenderIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(entry.SenderIDs, other.SenderIDs))))
+	entry.WasStored = entry.WasStored || other.WasStored
 	entry.IsCommitted = entry.IsCommitted || other.IsCommitted
 	entry.IsReplaced = entry.IsReplaced || other.IsReplaced
 	entry.IsErased = entry.IsErased || other.IsErased

@@ -7,9 +7,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestAllocationsAreASmallMultipleOfTheText(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxBytes = 4 << 20
 	samples := "[" + strings.Repeat("0,", maxBytes/2-100) + "0]"
 	var members strings.Builder

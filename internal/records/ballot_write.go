@@ -42,7 +42,7 @@ func (w *write) newProposerRequest() proposer.Request {
 		ID:               w.computeStoredRequestID(),
 		Expected:         w.Condition.OnlyVersion,
 		Change:           w.evaluateRequest,
-		Guard:            w.checkGuard,
+		Guard:            w.Guard,
 		RaisesHorizon:    w.FollowsLostWrites,
 		RestoredRequests: w.RestoredRequests,
 	}

@@ -198,7 +198,7 @@ func (s *Store) describeVersion(
 	switch {
 	case archived.IsCommitted:
 		entry.Effect = EffectApplied
-	case archived.IsReplaced:
+	case archived.IsReplaced && !archived.WasStored: // A writer also sends a stored version as replaced, once another has followed it.
 		entry.Effect = EffectReplaced
 	}
 	record, err := s.openArchivedVersion(ctx, id, key, archived, limit)

@@ -36,3 +36,11 @@ func TestIdentityFormatIsFrozen(t *testing.T) {
 		t.Errorf("the identity is %q, expected %q", identity, expected)
 	}
 }
+
+// A proposer.Request with a Guard delivers no value while it waits, which costs it a round trip.
+func TestWriteWithoutAGuardPassesNoneToTheProposer(t *testing.T) {
+	w := &write{WriteRequest: WriteRequest{Key: "key", Change: Put{}}}
+	if w.newProposerRequest().Guard != nil {
+		t.Error("proposer.Request.Guard is set, expected nil because WriteRequest.Guard is nil")
+	}
+}

@@ -116,13 +116,6 @@ func (w *write) openRecord(result register.ReadResult) (Record, error) {
 	return w.env.store.openRecord(w.env.ctx, w.id, w.Key, result, w.MemoryLimit)
 }
 
-func (w *write) checkGuard() error {
-	if w.Guard == nil {
-		return nil
-	}
-	return w.Guard()
-}
-
 // sealValue encrypts next for version, which has no digest yet, and replaces base. Without authors, the caller is the author.
 func (w *write) sealValue(version, base wire.Version, next envelope.Plaintext, authors ...Author) (stored []byte, err error) {
 	if err := w.env.store.checkSuspension(w.env.ctx, w.id); err != nil {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"time"
 
+	"pickett.example/maskstore/internal/prefetch"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -66,6 +67,9 @@ func (t *callTable) allocateCall() *call {
 		index, t.freeSlots = int(t.freeSlots[last]), t.freeSlots[:last]
 	} else {
 		t.slots = append(t.slots, call{})
+	}
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		prefetch.LoadValue(&t.slots[t.freeSlots[last]]) // for the next request of the batch
 	}
 	t.slots[index].id = t.allocateID(index)
 	return &t.slots[index]

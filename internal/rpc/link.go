@@ -80,6 +80,8 @@ type Receiver interface {
 	HandleConnect(now, roundTrip time.Duration)
 	// HandleDelayedSend says that the round trip of a request starts at sentAt, and not at its Send.
 	HandleDelayedSend(id uint64, sentAt time.Duration)
+	// PrefetchCalls may precede the replies with these IDs. It only loads memory into the cache.
+	PrefetchCalls(ids []uint64)
 	// HandleReply does not retain reply. It returns false if reply is a duplicate or answers no recent request.
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
 	// HandleProgress reports input that completed no reply, and so shows only that the connection works.

@@ -163,6 +163,17 @@ func (p *Peer) IsUploading() bool { return p.isUploading.Load() }
 // Health takes no lock.
 func (p *Peer) Health() Health { return p.health.getHealth(p.State()) }
 
+// GetSharedQueueingDelay returns how long the latest lookup has waited in queues. It returns 0 if
+// that was not just now, or if one of this client's large transfers may be the cause.
+func (p *Peer) GetSharedQueueingDelay(now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.largeBytes > 0 || int64(now) < p.downlink.large.busyUntil.Load() {
+		return 0
+	}
+	return p.health.getQueueingDelay(now)
+}
+
 // Close transmits what is queued until ctx ends, closes the Link, and returns after the last ReplyHandler call.
 func (p *Peer) Close(ctx context.Context) {
 	p.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/slowtest"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
@@ -25,6 +26,7 @@ func (f *fixture) obtainCookie(credentials *pki.Credentials, stateFile string) (
 
 // Revoking the previous certificate would not discard such a cookie, so a thief of its key could vote as the server.
 func TestNewCertificateNeverUsesThePreviousCookieKey(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newInProcessFixture(t)
 	f.runServer(Options{})
 	credentials := f.newCredentials(pki.RoleClient)

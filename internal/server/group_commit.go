@@ -51,10 +51,10 @@ func (s *server) runGroupCommit(ctx context.Context, current *replica.Replica) e
 		}
 		storeGap = updateStoreGap(storeGap, startedAt-previousStartedAt, storeCount)
 		previousStartedAt = startedAt
-		if elapsed := clock.Now() - startedAt; s.listener.IsBusy() {
-			sleeper.Sleep(getBusySyncInterval(storeGap) - elapsed)
+		if now := clock.Now(); s.listener.IsBusy() {
+			sleeper.Sleep(startedAt + getBusySyncInterval(storeGap) - now)
 		} else {
-			time.Sleep(minSyncInterval - elapsed)
+			time.Sleep(startedAt + getQueuedSyncInterval(s.listener.Admission.GetQueueingDelay(now)) - now)
 		}
 	}
 }
@@ -63,6 +63,12 @@ func (s *server) runGroupCommit(ctx context.Context, current *replica.Replica) e
 func updateStoreGap(storeGap, period time.Duration, storeCount int) time.Duration {
 	sample := min(period, 2*maxSyncInterval) / time.Duration(storeCount)
 	return storeGap + (sample-storeGap)/4
+}
+
+// getQueuedSyncInterval lets a Store wait about as long for its sync as requests already wait in queues.
+// See journal/peak-throughput.md.
+func getQueuedSyncInterval(queueingDelay time.Duration) time.Duration {
+	return min(max(queueingDelay, minSyncInterval), maxSyncInterval)
 }
 
 func getBusySyncInterval(storeGap time.Duration) time.Duration {

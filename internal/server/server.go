@@ -33,9 +33,6 @@ import (
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.
 const connectionCheckInterval = 5 * time.Second
 
-// sleepingLoopCount counts the loops that keep a processor while a busy server waits: the socket's and the group commit's.
-const sleepingLoopCount = 2
-
 // Options holds the optional arguments of Run.
 type Options struct {
 	// ManifestReadTimeout is how long an opening retries an unreadable manifest before it replaces it. The default is 5 minutes.
@@ -59,6 +56,7 @@ type server struct {
 	gate           accessGate
 	journal        journal.Journal
 	replicaOptions replica.Options
+	processors     *processorLimit // nil unless Options.OwnsProcess
 	// replica is never nil. Between a storage error and the next successful Open it is a closed replica, which refuses requests.
 	replica      atomic.Pointer[replica.Replica]
 	syncRequests chan struct{}
@@ -138,13 +136,14 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		Keyring:          keyring,
 		MaxReceiverCount: coreCount,
 		OnGrant:          rotateAfterReload,
+		PrefetchRecords:  func(records []wire.RecordID) { s.replica.Load().PrefetchRecords(records) },
 		OnBatchEnd:       s.requestSync,
 		IsRejected:       func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
 		Logger:           s.logger,
 		IsStoreBudgetLow: func() bool { return s.replica.Load().IsStoreBudgetLow() },
 	})
 	if s.options.OwnsProcess {
-		runtime.GOMAXPROCS(coreCount + sleepingLoopCount)
+		s.processors = &processorLimit{coreCount: coreCount, setCount: runtime.GOMAXPROCS}
 		defer runtime.GOMAXPROCS(coreCount)
 	}
 	s.logger.Info("listening", "address", netListener.Addr(), "epoch", s.replica.Load().Map().Epoch)

@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -85,6 +86,7 @@ func TestRevocationRefusesOpenResumedAndNewConnections(t *testing.T) {
 }
 
 func TestExpiryClosesOpenConnection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newInProcessFixture(t)
 	f.runServer(Options{})
 	certificateFile, keyFile := filepath.Join(t.TempDir(), "client.crt"), filepath.Join(t.TempDir(), "client.key")
@@ -98,6 +100,7 @@ func TestExpiryClosesOpenConnection(t *testing.T) {
 }
 
 func TestCertificateIsReloaded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newInProcessFixture(t)
 	f.runServer(Options{})
 	peer := f.newPeer(f.newCredentials(pki.RoleClient))
@@ -113,6 +116,7 @@ func TestCertificateIsReloaded(t *testing.T) {
 }
 
 func TestStorageIsReopenedAfterFailure(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newInProcessFixture(t)
 	var failure atomic.Pointer[syscall.Errno]
 	var openCount atomic.Int64

@@ -96,6 +96,9 @@ func (s *server) runReplica(ctx context.Context, current *replica.Replica) error
 func (s *server) runMaintenance(ctx context.Context, current *replica.Replica) error {
 	fullDiskErrors := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
+		if s.processors != nil {
+			s.processors.followLoad(clock.Now(), s.listener.IsBusy())
+		}
 		err := current.Maintain(clock.Now())
 		s.listener.FlushReplies()
 		s.requestSync()

@@ -5,7 +5,7 @@ import "errors"
 // Freeing space needs space: compaction copies a segment's live values before it deletes the segment.
 // So the log divides the end of the disk into reserves, and a write may use only those of its priority.
 //
-//	| used | writes | repairs | promises | deletions | commit entries and the largest segment | manifest |
+//	| used | writes | repairs | deletions | commit entries and the largest segment | manifest |
 
 // Priority says which reserves a write may use.
 type Priority int
@@ -40,6 +40,9 @@ const (
 	// minWriteBytes are admitted after each Maintain even above the size limit. Deleted partitions can put
 	// the log far above it, and writes then only slow down, to less than the compaction steps free.
 	minWriteBytes = 256 << 10
+	// The allowance for retained values falls by at most one byte for every allowanceDecayDivisor that are written.
+	// Releasing those values frees no space until their segments are compacted, so it must not lower the limit at once.
+	allowanceDecayDivisor = 4
 	// maxInFlightBytes holds the write-backs of 32 MiB of concurrent writes that all passed their Query before the disk filled.
 	// That reserve takes at most half of the disk, and none of its first minUsableBytes.
 	maxInFlightBytes = 64 << 20
@@ -51,6 +54,9 @@ type space struct {
 	appendedBytes int64 // Log.writtenBytes, plus the bytes that are not written yet
 	diskEnd       int64 // leaves only the manifest's reserve
 	sizeLimitEnd  int64 // makes the log 2.5 times its live data, plus the retained values up to that data's size
+	// retainedAllowance is the part of that limit for the retained values, as of the Log.writtenBytes in measuredAt.
+	retainedAllowance, measuredAt int64
+
 	maxLiveBytes  int64 // of any sealed segment
 	reserveBytes  int64 // between one priority and the next
 	inFlightBytes int64 // added to the reserve for repairs
@@ -71,11 +77,14 @@ func (l *Log) measureSpace() error {
 		}
 	}
 	liveBytes -= l.retainedBytes
-	// Without a cap on the retained values, a burst of overwrites would raise the limit as fast as it fills the log.
-	sizeLimit := 2*liveBytes + max(liveBytes/2, minSlackBytes) + min(l.retainedBytes, max(liveBytes, minSlackBytes))
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	s := &l.space
+	s.retainedAllowance = max(l.retainedBytes, s.retainedAllowance-(writtenBytes-s.measuredAt)/allowanceDecayDivisor)
+	s.measuredAt = writtenBytes
+	// Without a cap on the retained values, a burst of overwrites would raise the limit as fast as it fills the log.
+	s.retainedAllowance = min(s.retainedAllowance, max(liveBytes, minSlackBytes))
+	sizeLimit := 2*liveBytes + max(liveBytes/2, minSlackBytes) + s.retainedAllowance
 	// 1% holds the tombstones that make 2% of the log garbage, which the highest of maxLiveShares needs.
 	s.maxLiveBytes, s.reserveBytes = maxLiveBytes, totalBytes/100+int64(min(2*l.getMinSegmentBytes(), 1<<20))
 	capacityBytes := totalBytes + availableBytes
@@ -127,17 +136,22 @@ func (l *Log) CheckSpace(valueBytes int, priority Priority) error {
 	switch {
 	case int64(valueBytes) > l.getMaxValueBytes(priority):
 		return ErrDiskFull
-	case priority < PriorityMaintenance && l.space.appendedBytes >= l.space.sizeLimitEnd:
+	case priority == PriorityWrite && l.space.appendedBytes >= l.space.sizeLimitEnd:
+		return ErrCompactionBehind
+	// Reads wait for the write-backs of the values that only some members have admitted.
+	case priority < PriorityMaintenance && l.space.appendedBytes >= l.space.sizeLimitEnd+l.space.reserveBytes:
 		return ErrCompactionBehind
 	}
 	return nil
 }
 
-// GetPressure compares the space that is left for new data with what a few segments need.
+// GetPressure compares the space that is left for new data with what a few segments need. The retained values are
+// the last seconds' overwrites, so half of their allowance gives compaction the same time at any rate of writes.
 func (l *Log) GetPressure() Pressure {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	return l.getPressureAt(min(l.getFreeBytes(PriorityWrite), l.space.sizeLimitEnd-l.space.appendedBytes))
+	remainingBytes := l.space.sizeLimitEnd - l.space.appendedBytes - l.space.retainedAllowance/2
+	return l.getPressureAt(min(l.getFreeBytes(PriorityWrite), remainingBytes))
 }
 
 func (l *Log) getPressureAt(remainingBytes int64) Pressure {

@@ -1,8 +1,8 @@
 # The dry run of a swap omits a Medication that both patients have
 
-- **ID:** fuzzer-3. **Status:** open.
+- **ID:** fuzzer-3. **Status:** fixed.
 - **Found by:** the fuzzer of the real commands with confirmed moves, in 2 of 255 seeds (9600158 and 9600327).
-- **Cause:** A move first removes the leaving patient's entries, with their Medications, and then adds the other patient's. A dry run does both in one merge, in which a Medication that both patients take stays.
-  So it counts one removal and one addition too few. The fuzzer saw a difference because a client had rewritten those lists without `meta`, which the new copy has again.
-- **Fix:** Not built. A dry run would have to keep the lists of the first pass in memory.
-- **Test:** `TestKnownBugDryRunOfASwapOmitsASharedMedication`
+- **Cause:** A move first removes the leaving patient's entries, with their Medications, and then adds the other patient's. A dry run did both in one merge, in which a Medication that both patients take stays.
+  So it counted one removal and one addition too few. The fuzzer saw a difference because a client had rewritten those lists without `meta`, which the new copy has again.
+- **Fix:** A dry run merges each such list twice in a row, in memory. So it keeps no list between the passes. The undo of a swap gets the same two merges.
+- **Test:** `TestDryRunOfASwapAndOfItsUndoCountsASharedMedication`

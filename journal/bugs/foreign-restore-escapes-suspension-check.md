@@ -1,6 +1,6 @@
 # A foreign restore with a selection, or before a second `recover`, did not keep the suspension
 
-- **ID:** tools12-2. **Promises:** docs/bulk-data.md, Restore. **Status:** fixed.
+- **ID:** tools12-2. **Promises:** docs/cli.md, Restore. **Status:** fixed.
 - **Found by:** a model-run tester of import and restore.
 - **Symptom:** The own backup then ended the suspension with exit code 0, and the other cluster's allergy was served.
 - **Cause:** The history had only whole restores, and a new `RecoveredEpoch` discarded it.

@@ -1,6 +1,6 @@
 # Restore silently skipped the keyless deletion of an undecryptable record
 
-- **ID:** restore-lead-1. **Promises:** docs/bulk-data.md, Deletions without a key. **Status:** fixed.
+- **ID:** restore-lead-1. **Promises:** docs/cli.md, Deletions without a key. **Status:** fixed.
 - **Found by:** a lead of a model-run tester of import and restore, reproduced in a Go test.
 - **Symptom:** Restore exited with 0, also with `--overwrite`. The deleted value remained, readable by any host that has its value key.
 - **Cause:** The search for the deletion's key ignored the records that do not decrypt.

@@ -6,5 +6,5 @@
 - **Cause:** The attempted fix of [core4-3](remounted-volumes-count-as-old.md) exempted the partitions that the agent had never seen active on the replacement. A second empty start hid activations from it, and so did its own downtime.
 - **Fix:** The exemption is removed. A replaced directory is old in every partition.
 - **Test:** `TestReturnedDirectoryIsOldWhereItMayHaveMissedWrites` in internal/harness/simulation; mutation `replaced-disk-is-current`. Both reproductions and their controls pass.
-- **Cost:** core4-3 is open again.
+- **Cost:** core4-3 was open again, until [terms could prove](../reinstated-directories.md) where a replacement has not served.
 - **Failed attempts:** None.

@@ -1,6 +1,6 @@
 # An update of a confirmed Patient opened `other-person` again
 
-- **ID:** tools10-3. **Promises:** docs/bulk-data.md, `--confirm-identity`. **Status:** fixed.
+- **ID:** tools10-3. **Promises:** docs/cli.md, `--confirm-identity`. **Status:** fixed.
 - **Found by:** a model-run tester of import and restore.
 - **Symptom:** A new `meta.lastUpdated` was enough. The chart's changes were withheld, with exit code 6, until another confirmation.
 - **Cause:** The acceptance is keyed by both digests, and `addEarlierPatients` drops the `ConfirmingRun` of a Patient that the list shows.

@@ -14,6 +14,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // upgradeLoad edits one record through a gateway and commands of an earlier release, and later also with this release.
@@ -109,9 +110,7 @@ func (l *upgradeLoad) upgradeDaemons(binaryPath, adminBinary string) {
 
 // The steps are those of docs/runbooks/upgrade.md, from release 0.4.0 through 0.5.0 to this one.
 func TestRollingUpgradeIsLinearizable(t *testing.T) {
-	if testing.Short() {
-		t.Skip("restarts every server twice")
-	}
+	slowtest.SkipIfShort(t)
 	fourthBinary, fifthBinary := fourthRelease.buildBinary(t), clustertest.BuildRelease(t, fifthReleaseCommit)
 	currentBinary := clustertest.BuildBinary(t, "maskstore")
 	f, root := unpackRelease(t, fourthRelease)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/devcluster"
 )
 
 func TestErasureThroughEveryInterface(t *testing.T) {
@@ -59,5 +62,66 @@ func TestErasureThroughEveryInterface(t *testing.T) {
 	}
 	if other, err := f.client.Get(t.Context(), "Patient/421/AllergyIntolerance"); err != nil || !strings.Contains(string(other.Value), "latex") {
 		t.Errorf("the other patient has %s, error %v; expected latex", other.Value, err)
+	}
+}
+
+// startArchivedCluster returns a small cluster without liars, once its archives cover the present.
+func startArchivedCluster(t *testing.T) (editedCluster, historyFixture) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{Faults: new(1), PartitionCount: 4, RepairAgentCount: 2, ArchiveCount: 2})
+	f := historyFixture{T: t, cluster: cluster}
+	f.client = f.openClient()
+	f.waitUntilCovered()
+	return editedCluster{Cluster: cluster, t: t, cli: commandLine{t, cluster.AdminConfigPath()}, client: f.client}, f
+}
+
+// countEarlierValues returns the number of values in the history of key, without the current one.
+func (f historyFixture) countEarlierValues(key string) (count int) {
+	current, _ := f.client.Get(f.Context(), key)
+	for _, entry := range f.readWholeHistory(key).Entries {
+		if entry.Content == maskstore.ContentValue && entry.Version != current.Version {
+			count++
+		}
+	}
+	return count
+}
+
+func TestErasureCoversWhatOnlyTheArchivesHave(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	exportPath := filepath.Join(t.TempDir(), "export.ndjson")
+	requireNoError(t, os.WriteFile(exportPath, []byte(`{"resourceType":"Patient","id":"42","birthDate":"1940-01-01"}`), 0o600))
+	c.cli.requireExit(0, "import", "--source", "north", exportPath)
+	c.cli.requireExit(0, "import", "undo", "north-1")
+	var changes struct{ Rows []struct{ Key string } }
+	requireNoError(t, json.Unmarshal([]byte(c.cli.run(nil, "changes", "--client", "admin", "--since", "1h", "--json").stdout), &changes))
+	earlierCounts := map[string]int{}
+	for _, row := range changes.Rows {
+		if _, isCounted := earlierCounts[row.Key]; !isCounted && strings.Contains(row.Key, "/ledger/") {
+			earlierCounts[row.Key] = f.countEarlierValues(row.Key)
+		}
+	}
+	if len(earlierCounts) < 2 {
+		t.Fatalf("the ledger records are %v, expected those of the list and of the binding", earlierCounts)
+	}
+
+	copies := c.copyDisks()
+	const lostKey, otherKey = "Patient/42/note", "Patient/421/note"
+	for _, key := range []string{lostKey, otherKey} {
+		c.cli.putValue(key, "lost")
+		f.readWholeHistory(key) // The archives then have the value.
+	}
+	c.recoverFromCopies(copies, "--accept-data-loss")
+	c.cli.requireExit(3, "get", lostKey)
+	earlierCounts[lostKey] = f.countEarlierValues(lostKey)
+
+	requireSubstrings(t, c.cli.requireExit(2, "erase", "--patient", "42").stdout, lostKey)
+	requireSubstrings(t, c.cli.requireExit(0, "erase", "--patient", "42", "--yes").stdout, lostKey)
+	for key, earlierCount := range earlierCounts {
+		if count := f.countEarlierValues(key); count != 0 || earlierCount == 0 {
+			t.Errorf("%s has %d earlier values before the erasure and %d after it, expected some and none", key, earlierCount, count)
+		}
+	}
+	if count := f.countEarlierValues(otherKey); count != 1 {
+		t.Errorf("another patient's key has %d earlier values, expected the lost one", count)
 	}
 }

@@ -84,6 +84,9 @@ func TestStolenWorkstationIsListedAndReverted(t *testing.T) {
 		"stolen write edited", "stolen write edited-earlier", "stolen write edited-first", "stolen write edited-last", "stolen write overwritten")
 
 	clinician.requireExit(1, "changes", "--client", "stolen", "--since", since)
+	for command, misspelledID := range map[string]string{"audit": "stolem", "changes": "Stolen", "revert": "stolen-1"} {
+		requireSubstrings(t, admin.requireExit(1, command, "--client", misspelledID, "--since", since).stderr, "no issued certificate")
+	}
 	admin.requireExit(2, "changes", "--client", "stolen", "--since", "yesterday")
 	requireSubstrings(t, admin.requireExit(6, "changes", "--client", "stolen", "--since", "240h").stdout, "Gap: ")
 	requireSubstrings(t, admin.requireExit(1, "revert", "--client", "stolen", "--since", since).stderr, "cert revoke stolen")

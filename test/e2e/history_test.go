@@ -25,6 +25,7 @@ import (
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
+	"pickett.example/maskstore/internal/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
@@ -50,9 +51,6 @@ func (l journalLiar) Respond(reply *wire.Reply) {
 }
 
 func startJournalLiar(t *testing.T, process *devcluster.Process) {
-	requireNoError(t, process.Stop())
-	configuration, err := config.LoadServer(process.ConfigPath)
-	requireNoError(t, err)
 	wrapHandler := func(next transportserver.Handler) transportserver.Handler {
 		return func(client transportserver.Responder, request *wire.Request) {
 			if request.Kind == wire.KindReadJournal || (request.Kind == wire.KindFetch && strings.HasPrefix(client.Identity().ID, "repair")) {
@@ -61,8 +59,16 @@ func startJournalLiar(t *testing.T, process *devcluster.Process) {
 			next(client, request)
 		}
 	}
+	restartInTestProcess(t, process, server.Options{WrapHandler: wrapHandler})
+}
+
+// restartInTestProcess runs the server of process with options until the test ends.
+func restartInTestProcess(t *testing.T, process *devcluster.Process, options server.Options) {
+	requireNoError(t, process.Stop())
+	configuration, err := config.LoadServer(process.ConfigPath)
+	requireNoError(t, err)
 	var running errgroup.Group
-	running.Go(func() error { return server.Run(t.Context(), configuration, server.Options{WrapHandler: wrapHandler}) })
+	running.Go(func() error { return server.Run(t.Context(), configuration, options) })
 	t.Cleanup(func() { requireNoError(t, running.Wait()) })
 	waitUntilMonitorStatus(t, process, "/readyz", http.StatusOK)
 }
@@ -75,9 +81,7 @@ type historyFixture struct {
 
 // startHistoryCluster returns once the archives cover the present.
 func startHistoryCluster(t *testing.T, serverCount int) historyFixture {
-	if testing.Short() {
-		t.Skip("starts a cluster")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{ServerCount: serverCount, GroupSize: 10, RepairAgentCount: 2, ArchiveCount: 2})
 	for _, process := range cluster.Servers[:2] {
@@ -268,6 +272,9 @@ func TestHistoryHasEveryAcknowledgedWriteOrNamesTheGap(t *testing.T) {
 			listed[entry.Version] = entry
 			if entry.Writer == "framed" || entry.Version.Digest == sha256.Sum256([]byte("forged")) {
 				t.Errorf("the history has the forged entry %+v", entry)
+			}
+			if entry.Effect == maskstore.EffectReplaced && entry.Content != maskstore.ContentMissing {
+				t.Errorf("the history says that no server has kept %+v, but an archive has fetched it", entry)
 			}
 			for _, author := range entry.Authors {
 				if _, wasSent := sent.Load(author.Actor); !wasSent {

@@ -173,12 +173,21 @@ for (const [patient, connect] of Object.entries(libraries)) {
 
     test("a renewed prescription keeps its drug after the source has removed the original", async () => {
       const [original] = await library.searchResources("MedicationRequest", { patient, status: "active" });
-      const renewal = await library.createResource({ ...original, id: undefined, meta: undefined });
+      const copy = { ...original, id: undefined, meta: undefined };
+      await requireError(library, library.createResource(copy), "invalid_resource");
+      const drug = await library.readReference(original.medicationReference!.reference!);
+      const renewal = await library.createResource({
+        ...copy,
+        contained: [{ ...drug, id: "drug", meta: undefined }],
+        medicationReference: { reference: "#drug" },
+      });
       requireSuccess(importChart(patient, 3));
       const active = await library.searchResources("MedicationRequest", { patient, status: "active" });
       assert.deepEqual(active.map(({ id }) => id), [renewal.id]);
-      const medication = await library.readReference(active[0].medicationReference!.reference!);
-      assert.partialDeepStrictEqual(medication, { code: { text: "apixaban" } });
+      assert.partialDeepStrictEqual(active[0], {
+        contained: [{ id: "drug", code: { text: "apixaban" } }],
+        medicationReference: { reference: "#drug" },
+      });
     });
 
     test("an incomplete list accepts an allergy, and stays an error", async () => {

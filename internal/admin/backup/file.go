@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
 )
@@ -27,7 +28,7 @@ type Backup struct {
 	hasDamagedDeletions bool
 	hasLegacyHistory    bool          // see bulk.ShowsLegacyHistory
 	erasures            bulk.Erasures // the value of bulk.ErasuresKey
-	hasPhase            [phaseCount]bool
+	hasPhase            [chart.PhaseCount]bool
 }
 
 // OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
@@ -68,7 +69,7 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 	b := &Backup{file: file, keyring: keyring, sourceStates: map[string]bulk.Record{}}
 	reader, err := b.readRecords(func(record bulk.Record) error {
 		b.Summary.addRecord(record)
-		b.hasPhase[getRestorePhase(record)] = true
+		b.hasPhase[chart.GetWritePhase(record.Key, record.Value)] = true
 		b.hasLegacyHistory = b.hasLegacyHistory || bulk.ShowsLegacyHistory(record.Plaintext)
 		if source, path := bulk.ParseStateKey(record.Key); path == bulk.SourceStatePath {
 			b.sourceStates[source] = record

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/records"
 )
@@ -115,7 +116,7 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	t := &tally{options: options, bar: progress.NewBar(options.Progress, "restoring", recordCount, "records")}
 	// The sources' states come first, because they hold the conflicts that the other writes cause.
 	err = restorer.restoreRecords(ctx, t, restorer.visitSourceStates)
-	for phase := restorePhase(0); err == nil && !hasReceipt && phase < phaseCount; phase++ {
+	for phase := chart.WritePhase(0); err == nil && !hasReceipt && phase < chart.PhaseCount; phase++ {
 		err = restorer.restoreRecords(ctx, t, func(ctx context.Context, visit func(bulk.Record) error) error {
 			return restorer.visitPhase(ctx, phase, visit)
 		})

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 var (
@@ -101,6 +102,7 @@ func (c modeledCluster) restoreWithModel(source modeledBackup, options RestoreOp
 }
 
 func TestRandomRestoresMatchTheModel(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for offset := range *restoreSeedCount {
 		seed := *firstRestoreSeed + offset

@@ -10,29 +10,6 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 )
 
-// The FHIR API takes an absent or empty list for a true one if its chart has a Patient. So a restore removes
-// a Patient before it changes the chart's other lists, and adds one only after them.
-
-// restorePhase is a set of records that a restore finishes before it begins the next.
-type restorePhase uint8
-
-const (
-	phaseRemovedPatients restorePhase = iota
-	phaseLists                        // and every record that belongs to no chart
-	phasePatients
-	phaseCount
-)
-
-func getRestorePhase(record bulk.Record) restorePhase {
-	switch {
-	case !chart.IsPatientKey(record.Key):
-		return phaseLists
-	case chart.HasEntries(record.Value):
-		return phasePatients
-	}
-	return phaseRemovedPatients
-}
-
 // visitSourceStates ignores the part, because every part's guard must know which sources the backup has replaced.
 func (s *stateRestorer) visitSourceStates(_ context.Context, visit func(bulk.Record) error) (err error) {
 	isSelected := s.options.getSelector()
@@ -45,10 +22,10 @@ func (s *stateRestorer) visitSourceStates(_ context.Context, visit func(bulk.Rec
 }
 
 // visitPhase calls visit for each selected record of phase, apart from the sources' states.
-func (s *stateRestorer) visitPhase(ctx context.Context, phase restorePhase, visit func(bulk.Record) error) error {
+func (s *stateRestorer) visitPhase(ctx context.Context, phase chart.WritePhase, visit func(bulk.Record) error) error {
 	for key := range s.scan.orders {
 		tombstone := bulk.Record{Plaintext: envelope.Plaintext{Key: key, Deleted: true}}
-		if getRestorePhase(tombstone) != phase || !s.options.Part.hasKey(key) {
+		if chart.GetWritePhase(tombstone.Key, tombstone.Value) != phase || !s.options.Part.hasKey(key) {
 			continue
 		}
 		if err := visit(tombstone); err != nil {
@@ -62,7 +39,7 @@ func (s *stateRestorer) visitPhase(ctx context.Context, phase restorePhase, visi
 	_, err := s.source.VisitRecords(func(record bulk.Record) error {
 		_, path := bulk.ParseStateKey(record.Key)
 		isExcluded := record.IsOmitted || path == bulk.SourceStatePath || record.Key == receiptsKey || record.Key == bulk.ErasuresKey
-		if isExcluded || !isSelected(record.Key) || !s.options.Part.hasKey(record.Key) || getRestorePhase(record) != phase {
+		if isExcluded || !isSelected(record.Key) || !s.options.Part.hasKey(record.Key) || chart.GetWritePhase(record.Key, record.Value) != phase {
 			return ctx.Err()
 		}
 		return visit(record)
@@ -70,10 +47,15 @@ func (s *stateRestorer) visitPhase(ctx context.Context, phase restorePhase, visi
 	return err
 }
 
-// findPatientKey returns the key of the Patient list of the chart that record is a list with entries of, or "".
+// readsAsEmpty reports whether list has neither an entry nor the mark of an incomplete list.
+func readsAsEmpty(list envelope.Plaintext) bool {
+	return !chart.HasEntries(list.Value) && !envelope.HasIncompleteMark(list.Provenance)
+}
+
+// findPatientKey returns the key of the Patient list of record's chart, or "" if record is no list or readsAsEmpty.
 func findPatientKey(record bulk.Record) string {
 	patientID := chart.ParsePatientID(record.Key)
-	if patientID == "" || !chart.HasEntries(record.Value) {
+	if patientID == "" || readsAsEmpty(record.Plaintext) {
 		return ""
 	}
 	return chart.FormatPatientKey(patientID)
@@ -103,7 +85,7 @@ func (c *Cluster) checkChart(ctx context.Context, patientKey string, unselectedK
 			return err
 		}
 		isEdited := !list.Version.IsZero() && !provenance.Decode(bulk.GetPlaintext(list)).IsImported
-		if !isEdited && !chart.HasEntries(list.Value) {
+		if !isEdited && readsAsEmpty(list.Plaintext) {
 			return fmt.Errorf("the selection has %s but not %s, whose entries the cluster lacks, so that list would read as "+
 				"empty; no record was written; use --prefix %s", patientKey, key, chart.FormatKey(chart.ParsePatientID(key), ""))
 		}

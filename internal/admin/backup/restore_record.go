@@ -30,6 +30,8 @@ type comparison struct {
 	Difference
 	isOutdated bool // the backup's value takes precedence even without Overwrite
 	needsWrite bool // also of an identical value, whose provenance would let an older backup replace it
+	// isOlderCopy means that the record has an earlier state of the backup's, which no import has written since.
+	isOlderCopy bool
 }
 
 func (r *recordRestorer) isOwnBackup() bool { return r.header.ClusterID == r.ClusterID }
@@ -69,6 +71,9 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 	case err != nil:
 	case result.needsWrite && !r.isDryRun:
 		r.applyOverwrite(&restored, overwrite)
+		if !result.isOlderCopy { // only import may remove a mark
+			restored.AddIncompleteMarks(provenance.Decode(current.Plaintext))
+		}
 		write := bulk.RestoredWrite{Record: record.Plaintext, IsReplaced: result.IsReplaced, IsOutdated: result.isOutdated}
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
 			next := restored.AttachToSuccessor(record.Plaintext, current.Version)
@@ -166,8 +171,10 @@ func (r *recordRestorer) compareRecords(current records.Record, record bulk.Reco
 		isOutdated = stored.IsImported && !restored.IsImported
 	}
 	isReplaced := isOutdated || overwrite
-	result := comparison{Difference{record.Key, reason, current.Writer, current.Deleted, isReplaced}, isOutdated, isReplaced}
-	if reason != ReasonAbsent && hasSameValue(current, record) {
+	isOlderCopy := isOutdated && (reason == "stale" || reason == "restored")
+	result := comparison{Difference{record.Key, reason, current.Writer, current.Deleted, isReplaced}, isOutdated, isReplaced, isOlderCopy}
+	lacksMark := isReplaced && stored.AddIncompleteMarks(restored)
+	if reason != ReasonAbsent && hasSameValue(current, record) && !lacksMark {
 		result.Reason, result.IsReplaced = string(bulk.OutcomeIdentical), false
 		result.needsWrite = isOutdated || overwrite && reason == ReasonUnknownHistory
 	}

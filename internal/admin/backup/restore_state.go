@@ -48,6 +48,7 @@ func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
 	restore := bulk.Restore{
 		Options:          s.options.Options,
 		IsDryRun:         s.options.IsDryRun,
+		Overwrite:        s.options.Overwrite,
 		HasSelection:     s.options.hasSelection(),
 		IsOwnBackup:      s.restorer.isOwnBackup(),
 		BackupTime:       s.source.Summary.StartedAt.UnixMicro(),

@@ -31,6 +31,7 @@ type ErasedState struct {
 type Restore struct {
 	Options
 	IsDryRun     bool
+	Overwrite    bool // the restore also replaces values that are newer than the backup's
 	HasSelection bool // only some records of the backup are restored
 	IsOwnBackup  bool // the backup is of the cluster that it is restored into
 

@@ -6,6 +6,7 @@
 package erasure
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -103,40 +104,6 @@ func (e *Eraser) newStore() *bulk.StateStore {
 	return &bulk.StateStore{Cluster: e.Cluster, Options: e.Options}
 }
 
-// FindKeys returns the sorted keys of the records that Erase would erase. It reads every record if request has a patient.
-func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error) {
-	if err := request.Validate(); err != nil {
-		return nil, err
-	}
-	if e.ScanRecords == nil || e.LogPath == "" {
-		return nil, ErrNeedsAdministrator
-	}
-	var mutex sync.Mutex
-	isFound := map[string]bool{}
-	addKey := func(key string) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		isFound[key] = true
-	}
-	// The scan omits a record that does not decrypt.
-	err := e.visitRecords(ctx, request.listKnownKeys(), func(_ context.Context, key string, current records.Record) error {
-		if !current.Version.IsZero() && !isFence(current.Plaintext) {
-			addKey(key)
-		}
-		return nil
-	})
-	if erasures, options := request.convertToErasures(bulk.Erasure{}), e.Options; err == nil && len(request.PatientIDs) > 0 {
-		options.IncludesTombstones = true // Archives have the values that those have replaced.
-		err = e.ScanRecords(ctx, options, func(record envelope.Plaintext) error {
-			if erasures.HasKey(record.Key) && !isFence(record) {
-				addKey(record.Key)
-			}
-			return nil
-		})
-	}
-	return slices.Sorted(maps.Keys(isFound)), err
-}
-
 // visitRecords calls visit, concurrently, with the record of each key. One that does not decrypt has only its version.
 func (e *Eraser) visitRecords(
 	ctx context.Context, keys []string, visit func(ctx context.Context, key string, current records.Record) error,
@@ -181,15 +148,25 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 	if err := e.addErasures(ctx, &log, erasures); err != nil {
 		return result, err
 	}
-	if result.Keys, err = e.FindKeys(ctx, request); err != nil {
+	found := newFoundKeys(request)
+	// The servers' records are deleted even while an archive is down.
+	archiveErr := e.searchArchives(ctx, found, true)
+	if err := e.searchServers(ctx, found); err != nil {
 		return result, err
 	}
+	result.Keys = found.listErasedKeys()
 	deleteRecords := func(listKeys []string) error {
+		if err := e.addPendingKeys(&log, slices.Collect(maps.Keys(found.stateKeys))); err != nil {
+			return err
+		}
 		// A key that reads as never written may have a failed or lost write, whose value an archive keeps.
 		return e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), listKeys))
 	}
 	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords); err != nil {
 		return result, err
+	}
+	if archiveErr != nil {
+		return result, wrapArchiveError(archiveErr)
 	}
 	times.FinishedAt = max(time.Now().UnixMicro(), times.StartedAt)
 	// The cluster's list comes first, so that the status is unfinished until import and restore know better.
@@ -241,10 +218,14 @@ func (e *Eraser) destroyData(
 		return 0, err
 	}
 	if archiveCount, err = e.eraseArchivedValues(ctx, log); err != nil {
-		return 0, fmt.Errorf("the records are deleted, but an archive may keep their earlier values: %w", err)
+		return 0, wrapArchiveError(err)
 	}
 	log.PendingKeys = nil
 	return archiveCount, e.saveLog(*log)
+}
+
+func wrapArchiveError(err error) error {
+	return fmt.Errorf("the records are deleted, but an archive may keep their earlier values: %w", err)
 }
 
 // addPendingKeys precedes the writes of keys, after which a repetition could no longer find them.
@@ -313,6 +294,8 @@ func (e *Eraser) eraseArchivedValues(ctx context.Context, log *erasureLog) (arch
 		erasures = append(erasures, history.Erasure{Record: e.Keyring.GetRecordID(key), Below: below})
 		return nil
 	})
+	// Each file of an archive then belongs to one batch, and is rewritten once.
+	slices.SortFunc(erasures, func(a, b history.Erasure) int { return bytes.Compare(a.Record[:], b.Record[:]) })
 	for batch := range slices.Chunk(erasures, archiveBatchSize) {
 		if err == nil {
 			batchCtx, cancel := context.WithTimeout(ctx, archiveTimeout)

@@ -155,11 +155,12 @@ func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 	current, err := b.Records.Read(ctx, list.Key)
 	b.listSize.AddSample(len(current.Value))
 	list.isUndecryptable = errors.Is(err, records.ErrUndecryptable)
-	if err == nil || list.isUndecryptable {
+	switch {
+	case err != nil && !list.isUndecryptable:
+	case b.options.IsDryRun:
+		err = b.previewList(ctx, list, current)
+	default:
 		err = b.mergeList(ctx, list, current)
-	}
-	if err == nil && b.options.IsDryRun && list.needsWrite {
-		err = b.mergeInterruptedWrite(ctx, list, current)
 	}
 	if list.needsWrite && b.options.IsDryRun && bulk.IsStateKey(list.Key) {
 		b.dryRunMedications.Store(list.Key, list.result.Record.Value)

@@ -19,12 +19,14 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // TestBindingHistories runs the histories in testdata/bindings, whose README.md has their syntax. It runs each twice:
 // with a dry run before every command, which must predict that command exactly, and with every command killed after
 // one more write each time, until it finishes.
 func TestBindingHistories(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	setups := readHistories(t, "testdata/bindings/setups.txt")
 	paths, err := filepath.Glob("testdata/bindings/*.txt")
@@ -258,6 +260,8 @@ func (r *historyRunner) parseImport(source string, words []string) testImport {
 			next = next.resolveConflicts(merge.TakeSource, r.listOpenConflicts(source)...)
 		case "keep":
 			next = next.resolveConflicts(merge.KeepStored, r.listOpenConflicts(source)...)
+		case "dismiss":
+			next = r.dismissUnfinishedRuns(next)
 		case "confirm":
 			next = next.resolveConflicts(merge.ConfirmIdentity, r.selectConflicts(next, value)...)
 		default:

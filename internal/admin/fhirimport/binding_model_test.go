@@ -15,7 +15,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // This model knows which person each allergy is about, and nothing about bindings. An allergy's code is its person,
@@ -47,12 +47,15 @@ type bindingSource struct {
 	charts   []int
 	exports  []testImport // that have finished since the last undo or restore of the ledger
 	runIDs   []string
+	// killedCommand is the last command that was killed and not repeated, or nil.
+	killedCommand func() (ImportResult, error)
 }
 
 type bindingModel struct {
 	*testCluster
 	random       *rand.Rand
 	hasWrongMaps bool
+	killPeriod   int // one of this many commands has a limited number of writes
 	sources      []*bindingSource
 	backups      []*backup.Backup
 	allergyCount int
@@ -61,6 +64,7 @@ type bindingModel struct {
 
 func newBindingModel(t *testing.T, random *rand.Rand, hasWrongMaps bool, counts map[string]int) *bindingModel {
 	m := &bindingModel{testCluster: newNamedCluster(t, "first"), random: random, hasWrongMaps: hasWrongMaps, counts: counts}
+	m.killPeriod = 4
 	for _, name := range []string{"north", "south", "west"}[:2+random.IntN(2)] {
 		source := &bindingSource{name: name}
 		for id, person := range random.Perm(personCount)[:patientsPerSource] {
@@ -140,7 +144,7 @@ func (m *bindingModel) addCurrentMap(source *bindingSource, next testImport) tes
 
 // runCommand may kill command, and may then repeat it. It reports whether the command has finished.
 func (m *bindingModel) runCommand(source *bindingSource, action string, command func() (ImportResult, error)) bool {
-	if m.random.IntN(4) == 0 {
+	if m.random.IntN(m.killPeriod) == 0 {
 		m.limitWrites(m.random.IntN(30))
 	}
 	result, err := command()
@@ -151,6 +155,8 @@ func (m *bindingModel) runCommand(source *bindingSource, action string, command 
 		m.checkCharts()
 		if !m.hasWrongMaps || m.random.IntN(2) == 0 {
 			result, err = command()
+		} else {
+			source.killedCommand = command
 		}
 	}
 	m.t.Logf("%s: %s with the charts %v: run %s, error %v, %d conflicts",
@@ -207,8 +213,9 @@ func (m *bindingModel) undoRecentRun(source *bindingSource) {
 		return
 	}
 	index := max(0, len(source.runIDs)-1-m.random.IntN(5)/3)
+	runID := source.runIDs[index]
 	source.forgetImports()
-	if m.runCommand(source, "undo", func() (ImportResult, error) { return m.undoRun(source.runIDs[index]) }) {
+	if m.runCommand(source, "undo", func() (ImportResult, error) { return m.undoRun(runID) }) {
 		source.runIDs = slices.Delete(source.runIDs, index, index+1)
 	}
 }
@@ -317,10 +324,15 @@ func (m *bindingModel) restoreBackup(source *bindingSource) {
 	options.Concurrency = 1
 	_, err := m.Restore(m.t.Context(), m.backups[index], options)
 	m.t.Logf("restore of backup %d into %s with the prefixes %q: error %v", index, m.ClusterID, options.Prefixes, err)
-	if err != nil && !errors.Is(err, backup.ErrOtherPerson) && !strings.Contains(err.Error(), "no record") {
+	isRefusal := errors.Is(err, backup.ErrOtherPerson) || errors.Is(err, errRestoreOverlaps)
+	if err != nil && !isRefusal && !strings.Contains(err.Error(), "no record") {
 		m.t.Fatal(err)
 	}
-	m.counts["restores"]++
+	if errors.Is(err, errRestoreOverlaps) {
+		m.counts["overlapping restores"]++
+	} else {
+		m.counts["restores"]++
+	}
 	m.dropAbsentShards()
 }
 
@@ -379,6 +391,20 @@ func (m *bindingModel) runOrdinaryStep(source *bindingSource) {
 	}
 }
 
+func (m *bindingModel) resolveOpenConflicts(source *bindingSource) {
+	resolution := []merge.Resolution{merge.KeepStored, merge.TakeSource}[m.random.IntN(2)]
+	next := m.newImport(source.name).resolveConflicts(resolution, m.listOpenConflicts(source.name)...)
+	m.runImportCommand(source, "resolution", next)
+}
+
+func (m *bindingModel) unbindPatient(source *bindingSource, id int) {
+	sourceIDs := []string{fmt.Sprint(id)}
+	m.t.Log("unbinding of", sourceIDs)
+	m.runCommand(source, "unbinding", func() (ImportResult, error) {
+		return m.Unbind(m.t.Context(), source.name, sourceIDs, "", ImportOptions{Options: bulk.Options{Concurrency: 1}})
+	})
+}
+
 func (m *bindingModel) runFaultyStep(source *bindingSource) {
 	switch m.random.IntN(16) {
 	case 0:
@@ -390,17 +416,11 @@ func (m *bindingModel) runFaultyStep(source *bindingSource) {
 		m.reusePatientID(source)
 		m.importExport(source, "import", m.createExport(source, m.random.IntN(4) == 0))
 	case 4:
-		resolution := []merge.Resolution{merge.KeepStored, merge.TakeSource}[m.random.IntN(2)]
-		next := m.newImport(source.name).resolveConflicts(resolution, m.listOpenConflicts(source.name)...)
-		m.runImportCommand(source, "resolution", next)
+		m.resolveOpenConflicts(source)
 	case 5, 6:
 		m.confirmIdentities(source)
 	case 7:
-		sourceIDs := []string{fmt.Sprint(m.random.IntN(patientsPerSource))}
-		m.t.Log("unbinding of", sourceIDs)
-		m.runCommand(source, "unbinding", func() (ImportResult, error) {
-			return m.Unbind(m.t.Context(), source.name, sourceIDs, "", ImportOptions{Options: bulk.Options{Concurrency: 1}})
-		})
+		m.unbindPatient(source, m.random.IntN(patientsPerSource))
 	default:
 		m.runOrdinaryStep(source)
 	}
@@ -427,6 +447,7 @@ func runFaultyModel(c *testCluster, random *rand.Rand, counts map[string]int) {
 }
 
 func TestNoChartMixesTwoPersons(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	counts := map[string]int{}
 	runSeeds(t, func(c *testCluster, random *rand.Rand) { runFaultyModel(c, random, counts) })
@@ -449,27 +470,30 @@ func runModelWithoutResources(c *testCluster, random *rand.Rand, counts map[stri
 }
 
 func TestNoSourceMixesItsPatientsWithoutResources(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	counts := map[string]int{}
 	runSeeds(t, func(c *testCluster, random *rand.Rand) { runModelWithoutResources(c, random, counts) })
 	checkStepCounts(t, counts, "kills", "undos", "restores", "replays", "confirmations", "unbindings")
 }
 
-func TestSeedsThatMixTwoPersons(t *testing.T) {
+func TestSeedsThatOnceMixedTwoPersons(t *testing.T) {
 	t.Parallel()
 	for seed, runModel := range map[uint64]func(*testCluster, *rand.Rand, map[string]int){
 		2320979: runModelWithoutResources, 2326091: runModelWithoutResources, 2336908: runModelWithoutResources,
 		2322412: runFaultyModel, 2342870: runFaultyModel,
+		15160: runBiasedModel, 15678: runBiasedModel, 30051: runBiasedModel, 302273: runBiasedModel, 303532: runBiasedModel,
+		106429: runBiasedModel, 400944: runBiasedModel, 403675: runBiasedModel, 608764: runBiasedModel,
+		800479: runBiasedModel,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			knownbug.ExpectFailure(t, "import-mix-1", "expected one person's", func(t *testing.T) {
-				runModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)), map[string]int{})
-			})
+			runModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)), map[string]int{})
 		})
 	}
 }
 
 func TestCorrectMapsNeedNoConfirmation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	counts := map[string]int{}
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {

@@ -40,6 +40,8 @@ type bindingStage struct {
 	confirmed      []verdict                      // of the confirmations that have applied
 	rivals         []rival                        // of those confirmations
 	leavers        map[fhir.SourcePatient]*leaver // the patients whose entries leave their former charts
+	// confirmedChartSources has the names of the sources that are or were bound to the charts of those confirmations.
+	confirmedChartSources map[string]bool
 	// reassignedCharts has the IDs of the charts from which the command moves a patient, or that get another person.
 	reassignedCharts map[string]bool
 	// vacatedCharts has the IDs of the charts that a patient leaves in an undo.
@@ -83,6 +85,8 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		leavers:          map[fhir.SourcePatient]*leaver{},
 		reassignedCharts: map[string]bool{},
 		vacatedCharts:    map[string]bool{},
+
+		confirmedChartSources: map[string]bool{},
 	}
 	for _, sourceID := range r.unboundIDs {
 		s.unbindRequests[fhir.HashPatientID(sourceID)] = sourceID
@@ -107,7 +111,7 @@ func (s *bindingStage) planBindings(ctx context.Context, visit ledgerVisitor) er
 	if err := s.planDepartures(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(s.checkUnbindRequests(), s.checkDepartures(), s.checkConfirmations())
+	return cmp.Or(s.checkUnbindRequests(), s.checkDepartures(), s.checkConfirmations(), s.checkOtherSources(ctx))
 }
 
 // decideBindings decides every binding. It reads each shard of the source, and passes its ledgers to visit.

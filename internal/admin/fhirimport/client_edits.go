@@ -34,38 +34,48 @@ func (s *bindingStage) addReassignedCharts(chartIDs ...string) {
 // from the charts in ImportOptions.ReviewedChartIDs. Package identity judges the Patient lists.
 func (s *bindingStage) findEditedLists(ctx context.Context) (editedKeys []string, err error) {
 	var mutex sync.Mutex
-	checkList := func(ctx context.Context, key string) error {
-		record, err := s.Records.Read(ctx, key)
-		if err != nil && !errors.Is(err, records.ErrUndecryptable) {
-			return bulk.DescribeRecordError(key, err)
-		}
-		if !record.Version.IsZero() && !provenance.Decode(bulk.GetPlaintext(record)).IsImported {
+	isReviewed := func(chartID string) bool { return slices.Contains(s.options.ReviewedChartIDs, chartID) }
+	chartIDs := slices.DeleteFunc(slices.Collect(maps.Keys(s.reassignedCharts)), isReviewed)
+	err = s.visitChartLists(ctx, chartIDs, func(_ context.Context, key string, list records.Record) error {
+		if !chart.IsPatientKey(key) && !provenance.Decode(bulk.GetPlaintext(list)).IsImported {
 			mutex.Lock()
 			defer mutex.Unlock()
 			editedKeys = append(editedKeys, key)
 		}
 		return nil
+	})
+	slices.Sort(editedKeys)
+	return editedKeys, err
+}
+
+// visitChartLists calls visit concurrently for each list of the charts with chartIDs that was ever written.
+// A list that does not decrypt has no value.
+func (r *importRun) visitChartLists(
+	ctx context.Context,
+	chartIDs []string,
+	visit func(ctx context.Context, key string, list records.Record) error,
+) error {
+	visitList := func(ctx context.Context, key string) error {
+		list, err := r.Records.Read(ctx, key)
+		if err != nil && !errors.Is(err, records.ErrUndecryptable) {
+			return bulk.DescribeRecordError(key, err)
+		}
+		if list.Version.IsZero() {
+			return nil
+		}
+		return visit(ctx, key, list)
 	}
-	chartIDs := maps.Clone(s.reassignedCharts)
-	for _, chartID := range s.options.ReviewedChartIDs {
-		delete(chartIDs, chartID)
-	}
-	err = bulk.RunTasks(ctx, s.options.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
-		for chartID := range chartIDs {
+	return bulk.RunTasks(ctx, r.options.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
+		for _, chartID := range chartIDs {
 			for _, resourceType := range chart.ResourceTypes {
 				key := chart.FormatKey(chartID, resourceType)
-				if chart.IsPatientKey(key) {
-					continue
-				}
-				if err := submit(bulk.Task{Run: func(ctx context.Context) error { return checkList(ctx, key) }}); err != nil {
+				if err := submit(bulk.Task{Run: func(ctx context.Context) error { return visitList(ctx, key) }}); err != nil {
 					return err
 				}
 			}
 		}
 		return nil
 	})
-	slices.Sort(editedKeys)
-	return editedKeys, err
 }
 
 // checkEditedLists refuses the command unless editedKeys, a result of findEditedLists, is empty.

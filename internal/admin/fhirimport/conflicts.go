@@ -69,11 +69,21 @@ func (s *sourceState) removeProblems(isSolved func(sourceProblem) bool) {
 	s.Problems = slices.DeleteFunc(s.Problems, isSolved)
 }
 
-// mayDismissProblem reports whether KeepStored closes problem in the run current. An interrupted run that can no longer
-// be undone may have no other remedy, and a complete export at least checks the lists.
+func (s *sourceState) hasRestoredLedger() bool {
+	return slices.ContainsFunc(s.Problems, func(problem sourceProblem) bool { return problem.Kind == problemRestoredLedger })
+}
+
+// keepsStored reports whether the command passes the conflict of problem to KeepStored.
+func (r *importRun) keepsStored(problem sourceProblem) bool {
+	return r.options.Resolutions[problem.getConflict(r.source.Name).WithoutDetail()] == merge.KeepStored
+}
+
+// mayDismissProblem reports whether KeepStored closes problem in the run current. An interrupted run that has expired or
+// changes bindings may have no other remedy, and a complete export at least checks the lists.
 func (s *sourceState) mayDismissProblem(problem sourceProblem, current run) bool {
-	isExpired := problem.RunNumber != 0 && s.findRun(problem.RunNumber) == nil
-	return problem.Kind == problemRestoredLedger || isExpired && len(current.CompleteTypes) > 0
+	found := s.findRun(problem.RunNumber)
+	mayLackRemedy := problem.RunNumber != 0 && (found == nil || found.ChangesBindings && !found.isUndone())
+	return problem.Kind == problemRestoredLedger || mayLackRemedy && len(current.CompleteTypes) > 0
 }
 
 func (p sourceProblem) isInterruptedResolution() bool {

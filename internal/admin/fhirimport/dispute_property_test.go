@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // disputeModel has A in chart 0, and a source north that has B for it. No confirmation stays in force.
@@ -89,6 +90,7 @@ func (m *disputeModel) resolveConflicts(resolution merge.Resolution) (runID stri
 }
 
 func TestChartNeverTakesAnAllergyOfAnotherPerson(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {
 		c = newNamedCluster(c.t, "first")

@@ -5,10 +5,12 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/records"
 )
 
-// This file keeps a dry run exact after an interrupted command. No read can predict whether the next write
+// This file keeps a dry run exact, also after an interrupted command. No read can predict whether the next write
 // completes a value that has reached too few servers. So the dry run decides such a write with an empty ballot.
 
 // findUnfinishedSources sets r.unfinishedSources to the sources whose writes may still take effect. If there are any,
@@ -49,10 +51,33 @@ func (b *batch) findIntents(ctx context.Context) error {
 	return nil
 }
 
-// mergeInterruptedWrite repeats a dry run's merge if the list's next write finds another value than current.
-func (b *batch) mergeInterruptedWrite(ctx context.Context, list *listUpdate, current records.Record) error {
-	if !list.hasIntent {
-		return nil
+// previewList is mergeList for a dry run, which has no passDepartures. It merges that pass's changes in memory first.
+func (b *batch) previewList(ctx context.Context, list *listUpdate, current records.Record) error {
+	departure := *list
+	departure.undoSteps = selectAdditions(list.undoSteps, b.undoneRun)
+	hasDeparture := len(departure.undoSteps) > 0 && b.vacatesCharts() && b.bindings.vacatedCharts[chart.ParsePatientID(list.Key)]
+	if len(list.Departures) > 0 {
+		departure.List, hasDeparture = plan.List{Key: list.Key, Changes: list.Departures}, true
+	}
+	if hasDeparture {
+		if err := b.previewMerge(ctx, &departure, current); err != nil {
+			return err
+		}
+		list.ledger = departure.result.Ledger
+	}
+	if !departure.needsWrite {
+		return b.previewMerge(ctx, list, current)
+	}
+	list.ledger = list.ledger.CommitIntent()
+	err := b.mergeList(ctx, list, records.Record{Version: departure.version.NextSlot(), Plaintext: *departure.result.Record})
+	list.result.EntryChanges = append(departure.result.EntryChanges, list.result.EntryChanges...)
+	return err
+}
+
+// previewMerge merges list, and repeats that if the list's next write finds another value than current.
+func (b *batch) previewMerge(ctx context.Context, list *listUpdate, current records.Record) error {
+	if err := b.mergeList(ctx, list, current); err != nil || !list.needsWrite || !list.hasIntent {
+		return err
 	}
 	if fenced, err := b.Records.FenceRecord(ctx, list.Key); err != nil || fenced == current.Version {
 		return err

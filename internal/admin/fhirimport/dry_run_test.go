@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // proposingStore kills a command during one write, whose proposal the record's next write completes.
@@ -95,6 +96,7 @@ func (c *testCluster) checkDryRun(next testImport) {
 }
 
 func TestDryRunAfterAKilledImportIsExact(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, isProposed := range []bool{false, true} {
 		for _, nextLine := range []string{formatAllergy("z", 1, "unrelated"), formatAllergy("a", 0, "latex")} {
@@ -141,5 +143,26 @@ func TestDryRunListsAnotherSourcesPendingWrite(t *testing.T) {
 	}
 	if pendingCount != 1 {
 		t.Errorf("%d imports have completed a write of the undo, expected 1", pendingCount)
+	}
+}
+
+func TestDryRunOfASwapAndOfItsUndoCountsASharedMedication(t *testing.T) {
+	c := newMemoryCluster(t)
+	lines := []string{formatRequest("r", 7, "m"), formatRequest("s", 8, "m"), formatMedication("m", "warfarin")}
+	c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0", "8,1"))
+	swap := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1", "8,0")
+	swap = swap.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(swap, identityReason, identityReason)...)
+	expected := EntryCounts{Added: 4, Removed: 4}
+	for _, isDryRun := range []bool{true, false} {
+		swap.IsDryRun = isDryRun
+		if result, _, err := c.runImport(t.Context(), swap); err != nil || result.Entries != expected {
+			t.Errorf("the swap with IsDryRun=%t counted %+v, expected %+v; error %v", isDryRun, result.Entries, expected, err)
+		}
+	}
+	for _, isDryRun := range []bool{true, false} {
+		result, err := c.Undo(t.Context(), "north-2", "", ImportOptions{IsDryRun: isDryRun})
+		if err != nil || result.Entries != expected {
+			t.Errorf("the undo with IsDryRun=%t counted %+v, expected %+v; error %v", isDryRun, result.Entries, expected, err)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // erasureFixture has the patient 7 of north in the chart 0, which the tests erase, and the patient 8 in the chart 1.
@@ -112,6 +113,7 @@ func TestWrongMapToAnErasedChartRemovesNoEntry(t *testing.T) {
 }
 
 func TestKilledErasureCanBeRepeatedAfterAnImport(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for writeCount, isKilled := 0, true; isKilled; writeCount++ {
 		f := newErasureFixture(t)
@@ -137,6 +139,7 @@ func TestKilledErasureCanBeRepeatedAfterAnImport(t *testing.T) {
 }
 
 func TestImportThatPausesDuringAnErasureWritesNoErasedList(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, source := range []string{"north", "south"} {
 		for writeCount, hasPaused := 0, true; hasPaused; writeCount++ {
@@ -255,6 +258,7 @@ func TestErasureFencesTheListsThatWereNeverWritten(t *testing.T) {
 }
 
 func TestErasureRewritesAnUndoLogOfSeveralParts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	otherID := 1
 	for plan.GetShard(formatKey(otherID)) != plan.GetShard(formatKey(0)) {

@@ -95,6 +95,23 @@ func (s *sourceState) isUndone(number int64) bool {
 	return found != nil && found.isUndone()
 }
 
+// findFirstRevertedRun returns the number of the first undone run whose log an undo must apply. Those are the runs with
+// unfinished undos, and the earlier ones whose undos have left a resource to such a run.
+func (s *sourceState) findFirstRevertedRun() int64 {
+	first := s.LastRunNumber
+	for _, problem := range s.Problems {
+		if problem.Kind == problemInterruptedUndo {
+			first = min(first, problem.RunNumber)
+		}
+	}
+	for _, earlier := range slices.Backward(s.Runs) {
+		if earlier.UndoneAfter >= first {
+			first = min(first, earlier.Number)
+		}
+	}
+	return first
+}
+
 // placeExport returns the evidence for the age of an export. exportedAt may be zero.
 func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) order.Export {
 	export := order.Export{MinTime: files.LastUpdatedAt, ModifiedAt: files.ModifiedAt, Sequence: s.LastSequence + 1}
@@ -129,17 +146,24 @@ func (s *sourceState) listSequences(files fhir.Export, export order.Export) []in
 	return sequences
 }
 
+// repeatsLastRun reports whether next has the input of the last run, and so continues that run.
+func (s *sourceState) repeatsLastRun(next run) bool {
+	if len(s.Runs) == 0 {
+		return false
+	}
+	last := s.Runs[len(s.Runs)-1]
+	hasSameInput := last.Export == next.Export && last.ResolutionHash == next.ResolutionHash
+	return !last.isUndone() && hasSameInput && slices.Equal(last.CompleteTypes, next.CompleteTypes)
+}
+
 // addRun returns the number of next, which is at least minNumber unless next repeats the last run.
 func (s *sourceState) addRun(next run, files fhir.Export, minNumber int64) int64 {
-	if len(s.Runs) > 0 {
+	if s.repeatsLastRun(next) {
 		last := &s.Runs[len(s.Runs)-1]
-		hasSameInput := last.Export == next.Export && last.ResolutionHash == next.ResolutionHash
-		if !last.isUndone() && hasSameInput && slices.Equal(last.CompleteTypes, next.CompleteTypes) {
-			last.DependsOnOrder, last.ResolvesOrder = true, last.ResolvesOrder || next.ResolvesOrder
-			last.AwaitsUndo = false
-			last.ChangesBindings = last.ChangesBindings || next.ChangesBindings
-			return last.Number
-		}
+		last.DependsOnOrder, last.ResolvesOrder = true, last.ResolvesOrder || next.ResolvesOrder
+		last.AwaitsUndo = false
+		last.ChangesBindings = last.ChangesBindings || next.ChangesBindings
+		return last.Number
 	}
 	next.Number, next.DependsOnOrder = max(s.LastRunNumber+1, minNumber), true
 	s.Runs, s.LastRunNumber = append(s.Runs, next), next.Number

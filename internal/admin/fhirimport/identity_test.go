@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/ledger"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestFirstSourceCannotRenumberItsPatients(t *testing.T) {
@@ -163,6 +164,7 @@ func (c *testCluster) importUnlessInterrupted(next testImport) {
 }
 
 func TestKilledConfirmationCanBeUndoneAndAdmitsNoThirdPerson(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, firstSource := range []string{"north", "south"} {
 		for _, isUndone := range []bool{false, true} {
 			// The second write records the run.
@@ -182,7 +184,8 @@ func TestKilledConfirmationCanBeUndoneAndAdmitsNoThirdPerson(t *testing.T) {
 					continue
 				}
 				c.importUnlessInterrupted(c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy")))
-				c.checkError(c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy")).markComplete(), nil)
+				complete := c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy")).markComplete()
+				c.checkError(c.dismissUnfinishedRuns(complete), nil)
 				c.checkError(confirmation, nil)
 				if codes := c.ListCodes(formatKey(0)); slices.Contains(codes, "soy") {
 					t.Fatalf("the chart has %q, expected no allergy of C", codes)
@@ -222,19 +225,22 @@ func TestManySkippedExportsNeedACompleteOne(t *testing.T) {
 }
 
 func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	lines := []string{formatPatient(7, "A", 1940), formatPatient(8, "B", 1990), formatAllergy("a", 7, "penicillin")}
 	latex := formatAllergy("b", 8, "latex")
 	restoreBackup := func(c *testCluster, saved *backup.Backup) {
 		options := backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}, Overwrite: true}
-		if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrOtherPerson) {
+		_, err := c.Restore(t.Context(), saved, options)
+		if !errors.Is(err, backup.ErrOtherPerson) && !errors.Is(err, errRestoreOverlaps) {
 			requireNoError(t, err)
 		}
 	}
 	for name, runSteps := range map[string]func(*testCluster, *backup.Backup){
 		"a restore": func(c *testCluster, saved *backup.Backup) {
 			restoreBackup(c, saved)
-			c.checkError(c.addPatientMap(c.newImport("north", lines[1], latex).markComplete(), "7,1", "8,0"), nil)
+			complete := c.addPatientMap(c.newImport("north", lines[1], latex).markComplete(), "7,1", "8,0")
+			c.checkError(c.dismissUnfinishedRuns(complete), nil)
 		},
 		"a restore and an incremental export": func(c *testCluster, saved *backup.Backup) {
 			restoreBackup(c, saved)
@@ -244,12 +250,12 @@ func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
 			c.importUnlessInterrupted(c.addPatientMap(c.newImport("north", latex), "7,0", "8,1"))
 		},
 		"another source": func(c *testCluster, _ *backup.Backup) {
-			c.checkError(c.newImport("north"), nil)
+			c.importUnlessInterrupted(c.newImport("north"))
 			c.checkError(c.addPatientMap(c.newImport("south", slices.Concat(lines, []string{latex})...), "7,1", "8,0"), nil)
 		},
 		"the former map": func(c *testCluster, _ *backup.Backup) {
 			runner := &historyRunner{testCluster: c, imports: map[string]testImport{}}
-			runner.runAfterDryRun(runner.parseCommand("north", []string{"map=7:0,8:1", "complete", "8=B", "8:latex"}), c.readAllEntries())
+			runner.runAfterDryRun(runner.parseCommand("north", []string{"map=7:0,8:1", "complete", "8=B", "8:latex", "dismiss"}), c.readAllEntries())
 		},
 	} {
 		for writeCount, isKilled := 0, true; isKilled; writeCount++ {

@@ -48,6 +48,7 @@ type importRun struct {
 	definesPatientIDs bool   // of the registeredSource
 	hasBegunWriting   bool   // updateSource has been called
 	needsFence        bool   // an earlier command may still write shards
+	hasRestoredLists  bool   // so the import visits every list of the ledger
 	listSize          *bulk.SizeEstimate
 	bar               *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
@@ -158,8 +159,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 			if isFinished && problem.RunNumber != run.Number {
 				run.Finished = append(run.Finished, problem)
 			}
-			isKept := r.source.Resolutions[problem.getConflict(r.source.Name).WithoutDetail()] == merge.KeepStored
-			return isFinished || isKept && state.mayDismissProblem(problem, current)
+			return isFinished || r.keepsStored(problem) && state.mayDismissProblem(problem, current)
 		})
 	})
 }
@@ -172,7 +172,8 @@ func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
 	if err := r.registerSource(ctx, true); err != nil {
 		return next, err
 	}
-	if err := r.beginCommand(ctx, r.checkInterruptedUndos); err != nil {
+	checkUndos := func(state *sourceState) error { return state.checkOtherUndos(r.source.Name, 0, r.keepsEntries()) }
+	if err := r.beginCommand(ctx, checkUndos); err != nil {
 		return next, err
 	}
 	if r.plan.HasExport() {
@@ -188,25 +189,7 @@ func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
 	for _, sourceID := range r.unboundIDs {
 		next.ResolutionHash += xxh3.HashString(sourceID)
 	}
-	return next, r.checkInterruptedImports(next)
-}
-
-// checkInterruptedImports refuses a later export while one with Patients is unfinished. That one may have given an ID
-// to another person without storing the binding, and the later export need not have the Patient again.
-func (r *importRun) checkInterruptedImports(next run) error {
-	var last sourceProblem
-	for _, problem := range r.state.Problems {
-		hasPatients := problem.Kind == problemInterruptedImport && slices.Contains(problem.Types, "Patient")
-		if hasPatients && !r.state.isUndone(problem.RunNumber) && problem.Export.Sequence > last.Export.Sequence {
-			last = problem
-		}
-	}
-	isLater := slices.Min(r.state.listSequences(r.plan.Export, next.Export)) > last.Export.Sequence
-	if last.Kind == "" || !isLater || slices.Contains(next.CompleteTypes, "Patient") {
-		return nil
-	}
-	return fmt.Errorf("run %s was interrupted, and its Patients may not have been checked, so no list was written; "+
-		"first run it again, or import a complete export with Patients", formatRunID(r.source.Name, last.RunNumber))
+	return next, cmp.Or(r.checkUnfinishedBindingChange(next), r.checkInterruptedImports(next))
 }
 
 // planImport decides the bindings, and then compares the export with the source's ledgers. It completes next.
@@ -216,9 +199,8 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 	for conflict, resolution := range r.options.Resolutions {
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 	}
-	restoredLedger := sourceProblem{Kind: problemRestoredLedger}.getConflict(r.source.Name)
-	r.source.ConfirmsLedger = r.options.Resolutions[restoredLedger.WithoutDetail()] == merge.KeepStored
-	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
+	r.source.ConfirmsLedger = r.keepsStored(sourceProblem{Kind: problemRestoredLedger})
+	r.hasRestoredLists = slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
 	err = r.bindings.planBindings(ctx, func(key string, ledger merge.Ledger) error {
 		for name, row := range ledger.Rows {
 			isOfLostRun := r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
@@ -230,7 +212,7 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 			ledger.Rows[name] = row
 		}
 		_, isResolved := takenKeys[key] // a restore may have brought back a conflict that the ledger has closed
-		needsVisit := ledger.NeedsVisit() || hasRestoredLists || isResolved
+		needsVisit := ledger.NeedsVisit() || r.hasRestoredLists || isResolved
 		if err := r.plan.AddLedger(key, ledger); err != nil || !needsVisit {
 			return err
 		}
@@ -240,6 +222,9 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 		return err
 	}
 	next.ChangesBindings = len(r.bindings.confirmed)+len(r.bindings.leavers) > 0
+	if err := r.state.checkOtherUndos(r.source.Name, 0, next.ChangesBindings); err != nil {
+		return err
+	}
 	// An export that was imported before is no evidence for itself.
 	otherRuns := slices.DeleteFunc(
 		slices.Clone(r.state.Runs),

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -41,23 +40,6 @@ func TestKnownBugUndoLogHasNoLimitInBytes(t *testing.T) {
 		}
 		if logBytes, listBytes := c.measureUndoLog(), len(c.Memory.Records[formatKey(0)].Value); 2*logBytes > 5*listBytes {
 			t.Errorf("the undo log has %d bytes, expected at most 2.5 times the list's %d", logBytes, listBytes)
-		}
-	})
-}
-
-func TestKnownBugDryRunOfASwapOmitsASharedMedication(t *testing.T) {
-	knownbug.ExpectFailure(t, "fuzzer-3", `the dry run counted`, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		lines := []string{formatRequest("r", 7, "m"), formatRequest("s", 8, "m"), formatMedication("m", "warfarin")}
-		c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0", "8,1"))
-		swap := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1", "8,0")
-		swap = swap.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(swap, identityReason, identityReason)...)
-		dryRun := swap
-		dryRun.IsDryRun = true
-		predicted, _, err := c.runImport(t.Context(), dryRun)
-		requireNoError(t, err)
-		if actual, _, err := c.runImport(t.Context(), swap); err != nil || actual.Entries != predicted.Entries {
-			t.Errorf("the dry run counted %+v, expected %+v; error %v", predicted.Entries, actual.Entries, err)
 		}
 	})
 }

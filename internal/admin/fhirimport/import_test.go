@@ -18,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // runBeforeWrite calls step once, just before the next conditional write of key. An error of step prevents the write.
@@ -105,6 +106,7 @@ func TestLaterImportOfASourceSupersedesARunningOne(t *testing.T) {
 }
 
 func TestFailedWritesAreRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newMemoryCluster(t)
 	c.Records = bulk.StorePool{c.Memory}
 	attemptCounts := map[string]int{}

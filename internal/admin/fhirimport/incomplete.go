@@ -58,6 +58,11 @@ func (r *importRun) writeMark(ctx context.Context, key, owner string, isIncomple
 	return err
 }
 
+// formatMarkOwner returns the owner of the marks that the gaps of patient cause.
+func formatMarkOwner(source string, patient fhir.SourcePatient) string {
+	return fmt.Sprintf("%s/%x", source, patient)
+}
+
 // setGapMarks marks the lists that will have missed an export after the command. It precedes the merge,
 // which may remove their entries or add their chart's Patient.
 func (s *bindingStage) setGapMarks(ctx context.Context) error {
@@ -108,7 +113,7 @@ func (s *bindingStage) writeShardMarks(
 		return err
 	}
 	for _, patient := range slices.Sorted(maps.Keys(bindings)) {
-		owner := fmt.Sprintf("%s/%x", s.source.Name, patient)
+		owner := formatMarkOwner(s.source.Name, patient)
 		incompleteKeys := listKeys(bindings[patient])
 		for _, key := range bindings[patient].MarkedKeys {
 			isIncomplete := slices.Contains(incompleteKeys, key)

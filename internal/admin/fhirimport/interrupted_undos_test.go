@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // killUndoAfterWrites runs the undo for writeCount writes, and reports whether it needed more.
@@ -23,6 +25,7 @@ func (c *testCluster) killUndoAfterWrites(runID string, writeCount int) bool {
 }
 
 func TestTwoInterruptedUndosCanBeRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, runIDs := range [][2]string{{"north-3", "north-2"}, {"north-2", "north-3"}} {
 		for firstCount, isFirstKilled := 0, true; isFirstKilled; firstCount++ {

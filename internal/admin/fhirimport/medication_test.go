@@ -246,3 +246,16 @@ func TestUndoKeepsAOnceMissingMedicationForALaterPrescription(t *testing.T) {
 	c.checkUndo("north-3", 1)
 	c.checkRequests(0, "r")
 }
+
+func TestOwnRecordOfAMedicationKeepsNoOutdatedVersion(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatRequest("r", 0, "m")))
+	killed := c.newImport("north", formatMedication("m", "2mg"))
+	c.killBeforeWrite(killed, plan.FormatUnlistedKey("north", "Medication/m"))
+	c.checkError(c.newImport("north"), nil)
+	c.checkError(c.newImport("north").resolveConflicts(merge.KeepStored, c.listOpenConflicts("north")...), nil)
+	c.checkConflicts(killed)
+	c.checkRequests(0, "2mg r")
+	c.checkConflicts(c.newImport("north", formatRequest("s", 0, "m")))
+	c.checkRequests(0, "2mg r s")
+}

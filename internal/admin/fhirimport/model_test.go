@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // The model knows the true day of every export, and nothing about ledgers or dates. A chart has each resource as the
@@ -325,6 +326,7 @@ func (m *chartModel) runStep() {
 }
 
 func TestChartsEqualTheModelAfterEveryCleanRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	counts := map[string]int{}
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {

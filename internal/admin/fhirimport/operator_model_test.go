@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // This model has one source with a correct clock, and an operator who follows the manual. So it knows every
@@ -323,6 +324,7 @@ func (m *operatorModel) restoreOverlappingBackup() {
 }
 
 func TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {
 		m := &operatorModel{

@@ -53,7 +53,7 @@ func (r *importRun) mergeDepartures(ctx context.Context) error {
 
 // mergeChanges merges every list of the plan.
 func (r *importRun) mergeChanges(ctx context.Context) error {
-	mayRemovePatients := r.source.IsUndo || len(r.takenKeys) > 0 || r.plan.MayRemovePatients()
+	mayRemovePatients := r.source.IsUndo || r.hasRestoredLists || len(r.takenKeys) > 0 || r.plan.MayRemovePatients()
 	if mayRemovePatients && !r.options.IsDryRun {
 		if err := r.mergeLists(ctx, passRemovedPatients); err != nil {
 			return err
@@ -73,7 +73,8 @@ func (r *importRun) isInPass(list plan.List) bool {
 		return isVacated && isPatientList == (r.pass == passDepartingPatients)
 	case r.pass == passRemovedPatients:
 		isRemoval := func(change merge.Change) bool { return change.State.Presence != order.Present }
-		return isPatientList && (r.source.IsUndo || r.takenKeys[list.Key] || slices.ContainsFunc(list.Changes, isRemoval))
+		mayLoseAny := r.source.IsUndo || r.hasRestoredLists || r.takenKeys[list.Key]
+		return isPatientList && (mayLoseAny || slices.ContainsFunc(list.Changes, isRemoval))
 	}
 	return true
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 var (
@@ -115,6 +116,7 @@ func runSeeds(t *testing.T, run func(*testCluster, *rand.Rand)) {
 }
 
 func TestOrderOfImportsMakesNoDifference(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {
 		source := newModelSource("north", random)
@@ -262,6 +264,7 @@ func (m *faultModel) checkList(patient int, source *modelSource) {
 }
 
 func TestKilledImportsBesideEditsLoseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {
 		m := newFaultModel(c, random)

@@ -66,6 +66,9 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 		isCopied:  map[string]bool{},
 		isFlagged: map[restoredPart]bool{},
 	}
+	if err := guard.checkUnfinishedBindingChanges(ctx); err != nil {
+		return guard, err
+	}
 	if err := guard.findForeignCharts(ctx); err != nil {
 		return guard, err
 	}
@@ -167,7 +170,8 @@ func (s *ledgerGuard) PrepareWrite(ctx context.Context, write bulk.RestoredWrite
 	case path != "":
 		return record.Value, s.flagPartOnce(ctx, restoredPart{source: source})
 	case strings.HasPrefix(record.Key, "Patient/"):
-		return record.Value, s.flagPartOnce(ctx, restoredPart{isOutdated: write.IsOutdated})
+		err := s.flagPartOnce(ctx, restoredPart{isOutdated: write.IsOutdated})
+		return record.Value, cmp.Or(err, s.trackGapMarks(ctx, record))
 	}
 	return record.Value, nil
 }
@@ -192,6 +196,7 @@ func (s *sourceState) addRestoreProblem(kind problemKind) {
 	s.HasCheckedBindings = false
 	s.addProblem(sourceProblem{Kind: kind})
 	if kind == problemRestoredLedger {
+		s.abandonBindingUndo()
 		for index, earlier := range s.Runs { // a lost run may have used its bindings
 			s.Runs[index].FollowsLostRun = earlier.FollowsLostRun || (earlier.ChangesBindings && !earlier.isUndone())
 		}

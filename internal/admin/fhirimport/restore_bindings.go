@@ -2,12 +2,15 @@ package fhirimport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
@@ -32,6 +35,46 @@ func (s *ledgerGuard) keepLaterBindings(ctx context.Context, record envelope.Pla
 	restored.RunID = stored.RunID
 	restored.Bindings = stored.Bindings
 	return bulk.EncodeState(&restored)
+}
+
+// trackGapMarks adds the key of list to the MarkedKeys of each patient whose mark it brings back. The patient's gap may
+// have been closed since the backup, and only that key makes the source's next command remove the mark.
+func (s *ledgerGuard) trackGapMarks(ctx context.Context, list envelope.Plaintext) error {
+	if !envelope.HasIncompleteMark(list.Provenance) {
+		return nil
+	}
+	chartID := chart.ParsePatientID(list.Key)
+	record, _, err := readStateRecord(ctx, s.store, formatChartShardKey(plan.GetShard(chartID)))
+	charts, _, _ := bulk.DecodeState[chartShard](record.Plaintext) // a damaged shard names nobody
+	for _, member := range charts.Charts[chartID].Members {
+		if err == nil && provenance.Decode(list).IsIncomplete(formatMarkOwner(member.Source, member.Patient)) {
+			err = s.addMarkedKey(ctx, member.MemberID, list.Key)
+		}
+	}
+	return err
+}
+
+// addMarkedKey changes only a shard that was written after the backup. The backup's own shard has the key.
+func (s *ledgerGuard) addMarkedKey(ctx context.Context, id identity.MemberID, key string) error {
+	saved, _, _ := bulk.DecodeState[sourceState](s.SourceStates[id.Source].Plaintext) // a damaged one counts as absent
+	shardKey := formatShardKey(id.Source, plan.GetPatientShard(id.Patient))
+	if _, isDamaged, err := readStateRecord(ctx, s.store, shardKey); err != nil || isDamaged {
+		return err
+	}
+	return s.store.UpdateRecord(ctx, shardKey, func(current records.Record) (envelope.Plaintext, error) {
+		stored, _, err := bulk.DecodeState[ledgerShard](current.Plaintext)
+		binding := stored.Bindings[id.Patient]
+		if err != nil || stored.RunID <= saved.RunID || slices.Contains(binding.MarkedKeys, key) {
+			return envelope.Plaintext{}, cmp.Or(err, bulk.ErrUnchanged)
+		}
+		binding.MarkedKeys = slices.Sorted(slices.Values(append(binding.MarkedKeys, key)))
+		if stored.Bindings == nil {
+			stored.Bindings = bindingMap{}
+		}
+		stored.Bindings[id.Patient] = binding
+		value, err := bulk.EncodeState(&stored)
+		return s.NewCopy(current, value), err
+	})
 }
 
 // reassignedCharts caches what IsReassigned needs of one chart shard.

@@ -56,7 +56,9 @@ func (c *Cluster) Undo(
 	isRepeated := false
 	err = r.beginCommand(ctx, func(state *sourceState) error {
 		isRepeated = state.isUndone(number)
-		return cmp.Or(r.checkUnfinishedErasures(), markUndone(state))
+		undone := cmp.Or(state.findRun(number), &run{})
+		overlapErr := state.checkOtherUndos(source, number, undone.ChangesBindings)
+		return cmp.Or(r.checkUnfinishedErasures(), markUndone(state), overlapErr)
 	})
 	if err != nil {
 		return r.result, err
@@ -84,10 +86,13 @@ func (c *Cluster) Undo(
 	return r.result, r.result.DescribeInterruption(err)
 }
 
+// vacatesCharts reports whether an undo first removes the entries that its run has added to bindingStage.vacatedCharts.
+func (r *importRun) vacatesCharts() bool { return r.state.findRun(r.undoneRun).ChangesBindings }
+
 // executeUndo reverts the bindings last, because a patient stays bound if the remaining runs have stated its resources.
 func (r *importRun) executeUndo(ctx context.Context) error {
 	vacateCharts := func(ctx context.Context) error {
-		if r.options.IsDryRun || !r.state.findRun(r.undoneRun).ChangesBindings {
+		if r.options.IsDryRun || !r.vacatesCharts() {
 			return nil
 		}
 		return r.mergeDepartures(ctx)
@@ -106,7 +111,7 @@ func (r *importRun) executeUndo(ctx context.Context) error {
 			return err
 		}
 	}
-	// An undo applies the logs of all undone runs, and so also finishes the interrupted undos.
+	// An undo also applies the logs of the interrupted undos, and so finishes them.
 	return r.finishCommand(ctx, func(state *sourceState) {
 		state.HasCheckedBindings = true
 		state.removeProblems(func(problem sourceProblem) bool { return state.isUndone(problem.RunNumber) })
@@ -116,10 +121,11 @@ func (r *importRun) executeUndo(ctx context.Context) error {
 // planUndo visits each list that has a step, a conflict, or a Medication whose update is undone.
 func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool) error {
 	medications, wasDeleted := map[fhir.Name]bool{}, map[fhir.Name]bool{}
+	firstNumber := r.state.findFirstRevertedRun()
 	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) (int, error) {
 		state, shardBytes, err := r.readShard(ctx, shard)
 		if err == nil {
-			err = cmp.Or(r.bindings.checkLostRuns(state.Bindings, number), r.bindings.queueReturns(state.Bindings))
+			err = cmp.Or(r.bindings.checkLostRuns(state.Bindings, firstNumber), r.bindings.queueReturns(state.Bindings))
 		}
 		if err != nil {
 			return 0, err
@@ -139,9 +145,7 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 					return 0, fmt.Errorf("the run cannot be undone, because it has replaced a value of %s that was not a "+
 						"Bundle; import a new complete export, and restore that record from a backup", key)
 				}
-				if step.RunNumber == number && !isRepeated {
-					err = cmp.Or(err, r.bindings.queueUnrecordedReturn(step))
-				}
+				err = cmp.Or(err, r.bindings.queueEntryReturn(step, state.Ledgers[key].Rows[step.Name], isRepeated))
 				if step.Name.IsMedication() && step.IsRewritten && bulk.IsStateKey(key) {
 					medications[step.Name] = true
 					wasDeleted[step.Name] = wasDeleted[step.Name] || step.Row != nil && step.Row.State.Presence == order.Deleted

@@ -83,14 +83,15 @@ func (r *importRun) writePart(ctx context.Context, key string, part *undoPart) e
 	})
 }
 
-// readSteps returns the steps of the undone runs in one shard, by key and newest first, and their encoded size.
+// readSteps returns the steps that an undo applies in one shard, by key and newest first, and their encoded size.
 func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (map[string][]merge.Step, int, error) {
 	var steps []merge.Step
 	var encoded bytes.Buffer
 	totalBytes := 0
+	firstNumber := r.state.findFirstRevertedRun()
 	for _, run := range r.state.Runs {
 		slot := getUndoSlot(run.Number)
-		if !run.isUndone() || logs[slot].RunNumber != run.Number {
+		if !run.isUndone() || run.Number < firstNumber || logs[slot].RunNumber != run.Number {
 			continue
 		}
 		for index := range logs[slot].PartCount {

@@ -5,9 +5,11 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestWritesWithUnknownOutcomesAreCountedOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// Each element says whether one more attempt of each list's write takes effect.
 	for _, attempts := range [][]bool{{true}, {false}, {true, true}, {true, false}, {false, true}} {

@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/history"
@@ -51,6 +52,20 @@ func (r RevertReport) CountConflicts() (count int) {
 	return count
 }
 
+// CheckIssued returns an error unless the administrator has a certificate with exactly clientID.
+// An empty list for a misspelled ID would suggest that the client has done nothing.
+func CheckIssued(admin config.Client, clientID string) error {
+	issuer, err := provision.OpenIssuer(admin)
+	if err != nil {
+		return err
+	}
+	isIssued, err := issuer.HasIssued(clientID)
+	if err == nil && !isIssued {
+		return fmt.Errorf(`no issued certificate has the ID %q, so the output says nothing if that is misspelled; see "maskstore cert list --all"`, clientID)
+	}
+	return err
+}
+
 // CheckRevoked returns an error while the client has a usable certificate, with which it could repeat its changes.
 func CheckRevoked(admin config.Client, clientID string) error {
 	issuer, err := provision.OpenIssuer(admin)
@@ -85,61 +100,86 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 		suspicions[row.Record] = s
 	}
 	ids := changes.listRecords()
-	report := RevertReport{Records: make([]RevertedRecord, len(ids)), Gaps: changes.Gaps}
-	reverts, ctx := errgroup.WithContext(ctx)
-	reverts.SetLimit(concurrency)
+	steps := make([]*step, len(ids))
+	plans, planCtx := errgroup.WithContext(ctx)
+	plans.SetLimit(concurrency)
 	for index, id := range ids {
-		reverts.Go(func() (err error) {
-			if report.Records[index], err = revertRecord(ctx, store, id, suspicions[id], options.IsDryRun); err != nil {
+		plans.Go(func() (err error) {
+			if steps[index], err = planStep(planCtx, store, id, suspicions[id]); err != nil {
 				return fmt.Errorf("record %v: %w", id, err)
 			}
 			return nil
 		})
 	}
-	err = reverts.Wait()
+	if err := plans.Wait(); err != nil {
+		return RevertReport{}, err
+	}
+	err = executeSteps(ctx, steps, func(ctx context.Context, next *step) error {
+		if options.IsDryRun {
+			return nil
+		}
+		return writeStep(ctx, store, next, suspicions[next.Record])
+	})
+	report := RevertReport{Records: make([]RevertedRecord, len(steps)), Gaps: changes.Gaps}
+	for index, executed := range steps {
+		report.Records[index] = executed.RevertedRecord
+	}
 	slices.SortStableFunc(report.Records, func(a, b RevertedRecord) int { return cmp.Compare(a.Key, b.Key) })
 	return report, err
 }
 
-func revertRecord(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion, isDryRun bool) (RevertedRecord, error) {
+func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion) (*step, error) {
 	// The write's condition is a version from before the history, so the plan has seen every version that the write replaces.
 	current, err := store.ReadByID(ctx, id)
 	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
-		return RevertedRecord{}, err
+		return nil, err
 	}
 	found, err := readSuspectHistory(ctx, store, id, s)
 	if err != nil {
-		return RevertedRecord{}, err
+		return nil, err
 	}
 	p := s.planRevert(current.Version, found)
-	result := RevertedRecord{Record: id, Key: current.Key, Outcome: p.outcome, Detail: p.reason}
-	restored := envelope.Plaintext{Key: current.Key, Deleted: true}
+	planned := &step{
+		RevertedRecord: RevertedRecord{Record: id, Key: current.Key, Outcome: p.outcome, Detail: p.reason},
+		base:           current.Version,
+		target:         p.target.Version,
+		hasEntries:     chart.HasEntries(current.Value),
+	}
 	if p.outcome == OutcomeRestored {
+		planned.Detail = p.target.Version.String()
 		earlier, err := store.ReadArchivedVersionByID(ctx, id, p.target.Version)
 		if err != nil {
-			return result, err
+			return nil, err
+		}
+		planned.Key = earlier.Key
+		planned.restoresEntries = chart.HasEntries(earlier.Value)
+	}
+	if store.GetRecordID(planned.Key) != id {
+		planned.Key = ""
+		if planned.isWriteDue() {
+			planned.setConflict("the record's key is unknown")
+		}
+	}
+	return planned, nil
+}
+
+func writeStep(ctx context.Context, store *records.Store, planned *step, s suspicion) error {
+	restored := envelope.Plaintext{Deleted: true}
+	if planned.Outcome == OutcomeRestored {
+		earlier, err := store.ReadArchivedVersionByID(ctx, planned.Record, planned.target)
+		if err != nil {
+			return err
 		}
 		restored = earlier.Plaintext
-		result.Key = restored.Key
-		result.Detail = p.target.Version.String()
 	}
-	isWriteDue := p.outcome == OutcomeRestored || p.outcome == OutcomeDeleted
-	if store.GetRecordID(result.Key) != id {
-		result.Key = ""
-		if isWriteDue {
-			return RevertedRecord{Record: id, Outcome: OutcomeConflict, Detail: "the record's key is unknown"}, nil
-		}
-	}
-	if !isWriteDue || isDryRun {
-		return result, nil
-	}
+	restored.Key = planned.Key
 	restored.Writer = s.adminID
-	if _, err = store.ReplaceAs(ctx, s.formatRevertActor(result.Detail), current.Version, restored); errors.Is(err, records.ErrConflict) {
-		result.Outcome = OutcomeConflict
-		result.Detail = "another client has written meanwhile"
-		return result, nil
+	_, err := store.ReplaceAs(ctx, s.formatRevertActor(planned.Detail), planned.base, restored)
+	if errors.Is(err, records.ErrConflict) {
+		planned.setConflict("another client has written meanwhile")
+		return nil
 	}
-	return result, err
+	return err
 }
 
 // readSuspectHistory reads until it has an entry below every listed version.

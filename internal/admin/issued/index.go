@@ -47,9 +47,10 @@ func (d Directory) Query(use func(*Index) error) error {
 
 // indexNewFile calls writeFile, and keeps the index current if it was. Otherwise the next query finds the file.
 func (d Directory) indexNewFile(entry Entry, writeFile func() error) error {
-	if _, err := os.Stat(d.IndexPath); err != nil {
+	if d.IndexPath == "" {
 		return writeFile()
 	}
+	// The lock is needed even without an index: a stamp that another caller renews meanwhile would hide the file.
 	lock, err := d.lockIndex()
 	if err != nil {
 		return err
@@ -58,6 +59,9 @@ func (d Directory) indexNewFile(entry Entry, writeFile func() error) error {
 	formerStamp := d.readStamp()
 	if err := writeFile(); err != nil {
 		return err
+	}
+	if _, err := os.Stat(d.IndexPath); err != nil {
+		return nil // The first query builds the index.
 	}
 	// After a failure the index has an outdated stamp.
 	_ = d.useIndex(func(index *Index) error {

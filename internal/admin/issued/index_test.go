@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/pki"
@@ -156,6 +157,20 @@ func TestConcurrentAdditionsAreIndexed(t *testing.T) {
 	}
 	f.check(users.Wait())
 	f.expectIndexOfFiles()
+}
+
+func TestAdditionBeforeTheFirstQueryHoldsTheLock(t *testing.T) {
+	f := newFixture(t)
+	f.check(f.indexNewFile(Entry{}, func() error {
+		f.check(os.MkdirAll(filepath.Dir(f.IndexPath), 0o700))
+		lock := flock.New(f.IndexPath + ".lock")
+		defer lock.Close()
+		isAcquired, err := lock.TryLock()
+		if isAcquired {
+			t.Error("another caller could build the index while the file was written")
+		}
+		return err
+	}))
 }
 
 func BenchmarkFindAndAdd(b *testing.B) {

@@ -259,7 +259,7 @@ func (c *change) signAndSend(spec cluster.Map) error {
 	recipients := append(remote.GetServers(next), subtractServers(c.current.PreviousServers, remote.GetServers(next))...)
 	c.current = c.env.Store().Map()
 	c.ReportProgress(Progress{Epoch: next.Epoch, Phase: PhasePublish})
-	c.replicator.ExchangeMaps(recipients)
+	c.replicator.SendNewMap(recipients)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestCopyingTheBundlesAgainLosesNoRecord(t *testing.T) {
@@ -103,6 +104,7 @@ func TestClusterThatHeldDataIsNeverActivatedEmpty(t *testing.T) {
 
 // The command sees the same replies as in the case "server that is down" above.
 func TestSilentLiarDoesNotBlockTheActivation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	knownbug.ExpectFailure(t, "KB30", "activation needs every server", func(t *testing.T) {
 		c := openCluster(t)
 		c.startProcesses(slices.Concat(c.Servers[1:], c.RepairAgents)...)

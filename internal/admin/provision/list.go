@@ -38,6 +38,12 @@ func (i *Issuer) findByIDs(ids ...string) ([]Certificate, error) {
 	})
 }
 
+// HasIssued reports whether a stored certificate has id in exactly that letter case, even if it is revoked or expired.
+func (i *Issuer) HasIssued(id string) (bool, error) {
+	certificates, err := i.findByIDs(id)
+	return slices.ContainsFunc(certificates, func(certificate Certificate) bool { return certificate.ID == id }), err
+}
+
 func findBySites(index *issued.Index, isSelected func(site string) bool) (entries []issued.Entry) {
 	for _, site := range index.ListSites() {
 		if isSelected(site) {

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // editRecords requires that each of 200 records has the value of the previous round, and replaces it.
@@ -40,9 +41,7 @@ func (c liveCluster) editRecords(client *maskstore.Client, round int) {
 }
 
 func TestClusterThatGainsFiveRegionsSurvivesTheLossOfOne(t *testing.T) {
-	if testing.Short() {
-		t.Skip("changes the membership in several epochs")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := liveCluster{t, clustertest.Start(t, devcluster.Options{ServerCount: 20, GroupSize: 10, PartitionCount: 16}), t.TempDir()}
 	client, round := c.openClient(c.ClientConfigPath()), 0

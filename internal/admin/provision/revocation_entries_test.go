@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // newHostEntries returns the entries of the workstations from firstIndex up to endIndex, which were revoked by ID at different times.
@@ -33,6 +34,7 @@ func (f fixture) fillList(freeBytes int) {
 }
 
 func TestFullListStillRevokesSites(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, freeBytes := range []int{siteReserveBytes, 2000} {
 		f := newFixture(t)
@@ -55,6 +57,7 @@ func TestFullListStillRevokesSites(t *testing.T) {
 }
 
 func TestCompressedListHoldsThreeFleets(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const plainHostCount, hostCount = 33_000, 120_000
 	f := newFixture(t)

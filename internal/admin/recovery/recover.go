@@ -124,6 +124,10 @@ type recovery struct {
 	firstMap    *cluster.Map           // from before this run has suspended any partition
 	err         error                  // of the first partition that failed
 
+	// A pass lists while these are pending, so that a slow server delays all three at once.
+	waitForFloors      func()        // returns once the floors of the current epoch are set
+	earlierWritesEndAt time.Duration // see fenceEarlierWrites
+
 	revocationsErr error // of synchronizeRevocations; it ends the run
 
 	confirmations map[string][]uint32 // of the current batch, by server ID; see addConfirmations
@@ -149,6 +153,7 @@ func Recover(env remote.Environment, options RecoverOptions) (Summary, error) {
 		return r.summary, cluster.ErrUpgradeUnfinished
 	}
 	r.firstMap = r.clusterMap
+	r.waitForFloors = func() {}
 	r.copySlots = task.NewVariableSemaphore(env, func() int { return min(scan.MaxCopyCountPerTarget, r.values.GetCopyLimit()) })
 	for _, id := range options.IgnoredIDs {
 		if _, isKnown := r.findServer(id); !isKnown {
@@ -174,7 +179,7 @@ func Recover(env remote.Environment, options RecoverOptions) (Summary, error) {
 			return r.summary, err
 		}
 	}
-	if r.err != nil {
+	if r.waitForFloors(); r.err != nil {
 		r.err = fmt.Errorf("%d of %d partitions cannot be recovered: %w", r.summary.FailedPartitionCount, len(partitions), r.err)
 	} else if len(r.summary.FailedIDs) > 0 {
 		r.err = fmt.Errorf("these servers failed or restarted, and were not activated: %s", strings.Join(r.summary.FailedIDs, ", "))
@@ -201,9 +206,10 @@ func (r *recovery) synchronizeRevocations() error {
 	return nil
 }
 
-// startEpoch signs the next map as edit changes it. It then gives the participants floors in partitions,
+// startEpoch signs the next map as edit changes it. It then begins to give the participants floors in partitions,
 // because a group that has too few sources for its records may also have too few for its terms.
 func (r *recovery) startEpoch(partitions []uint32, edit func(next *cluster.Map)) error {
+	r.waitForFloors()
 	err := r.options.Publish(func(next *cluster.Map) error {
 		edit(next)
 		skipExistingTerms(next)
@@ -214,7 +220,8 @@ func (r *recovery) startEpoch(partitions []uint32, edit func(next *cluster.Map))
 	}
 	earlier := r.survey
 	r.restartSurvey()
-	r.setFloorsOfNewTerm(partitions, earlier)
+	current := r.survey
+	r.waitForFloors = task.Start(r.env, func() { current.setFloorsOfNewTerm(partitions, earlier) })
 	return nil
 }
 
@@ -236,7 +243,7 @@ func (r *recovery) recoverPartitions(partitions []uint32) {
 	r.batches = r.NewBatchCopier(r.clusterMap)
 	r.batches.IsRecovery = true
 	if len(partitions) > 0 && !r.options.IsDryRun {
-		r.waitForEarlierWrites(partitions)
+		r.earlierWritesEndAt = r.fenceEarlierWrites(partitions)
 	}
 	for batch := range slices.Chunk(partitions, recoveryBatchSize) {
 		for _, partition := range r.recoverBatch(batch) {
@@ -251,22 +258,24 @@ func (r *recovery) recoverPartitions(partitions []uint32) {
 // checkInterruption returns an error if requests may have failed through no fault of their servers.
 // Only a signed map proves a map change, so a Byzantine server cannot forge one to stay out of FailedIDs.
 func (r *recovery) checkInterruption() error {
-	if r.err != nil && r.env.Err() == nil {
-		r.ExchangeMaps(remote.GetServers(r.clusterMap))
-		if epoch := r.env.Store().Map().Epoch; epoch != r.clusterMap.Epoch {
-			return fmt.Errorf("%w, from epoch %d to %d; run the command again", ErrRecoveryMapChanged, r.clusterMap.Epoch, epoch)
-		}
+	mayBeInterrupted := r.err != nil && (len(r.summary.FailedIDs) > 0 || !isRefusal(r.err))
+	if mayBeInterrupted && r.env.Err() == nil && r.isOutdated() {
+		return fmt.Errorf("%w, from epoch %d to %d; run the command again", ErrRecoveryMapChanged, r.clusterMap.Epoch, r.env.Store().Map().Epoch)
 	}
 	return r.env.Err()
+}
+
+// isRefusal reports whether err asks for a decision of the administrator, and so comes from complete listings.
+func isRefusal(err error) bool {
+	return errors.Is(err, ErrTooFewSurvivors) || errors.Is(err, ErrUncheckedSurvivors) || errors.Is(err, ErrReadErrors)
 }
 
 // findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports
 // at all or with floors. During a suspension, every member must report, and no former member may have unread copies.
 func (r *recovery) findAffectedPartitions() (affected []uint32) {
 	r.findUnreadCopies(r.options.IgnoredIDs)
-	lacksFloors := r.FindPartitionsWithoutFloors(r.clusterMap)
 	for partition, row := range r.summarizeMembers(r.options.IgnoredIDs) {
-		activeCount, isAffected := 0, r.hasUnreadCopies(partition) || lacksFloors[partition]
+		activeCount, isAffected := 0, r.hasUnreadCopies(partition)
 		for member, server := range remote.GetMembers(r.clusterMap, partition) {
 			switch {
 			case slices.Contains(r.options.IgnoredIDs, server.ID):
@@ -282,6 +291,12 @@ func (r *recovery) findAffectedPartitions() (affected []uint32) {
 			affected = append(affected, partition)
 		}
 	}
+	for partition, lacksFloors := range r.FindPartitionsWithoutFloors(r.clusterMap, affected...) {
+		if lacksFloors {
+			affected = append(affected, uint32(partition))
+		}
+	}
+	slices.Sort(affected)
 	return affected
 }
 
@@ -310,7 +325,7 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 		}
 		return nil
 	})
-	if r.hasGeneration {
+	if r.hasGeneration && r.summary.RecoveredPartitionCount > previousSummary.RecoveredPartitionCount {
 		task.Sleep(r.env, r.evidenceExpiresAt-r.env.Now())
 	}
 	if r.revocationsErr == nil { // A server may have answered, or received a list, since the run began.
@@ -348,8 +363,14 @@ func mergeIDs(ids, addedIDs []string) []string {
 }
 
 func (r *recovery) recoverPartition(group *groupSurvey) error {
+	group.earlier, group.isRecovery = &r.firstMap.Recovery, true
+	if !r.hasGeneration && r.env.Now() < r.earlierWritesEndAt {
+		if err := (&partitionRecovery{groupSurvey: group, recovery: r}).checkFirstPage(); err != nil {
+			return err
+		}
+	}
+	task.Sleep(r.env, r.earlierWritesEndAt-r.env.Now())
 	p := &partitionRecovery{groupSurvey: group, recovery: r}
-	p.earlier, p.isRecovery = &r.firstMap.Recovery, true
 	for pager := p.newPager(); !pager.IsFinished; {
 		end, err := p.recoverPage(pager)
 		if err != nil {

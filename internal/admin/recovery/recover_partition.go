@@ -81,15 +81,32 @@ func (p *partitionRecovery) recoverPage(pager *scan.Pager) (end wire.RecordID, e
 		}
 	}
 	if p.isUnproven || slices.ContainsFunc(outcomes, p.mayBeStale) {
-		if err := p.checkReadErrors(pages); err != nil {
-			return end, err
-		}
-		if err := p.requireGeneration(); err != nil {
+		if err := p.checkDataLoss(pages); err != nil {
 			return end, err
 		}
 	}
 	p.outcomes = append(p.outcomes, outcomes...)
+	p.recovery.waitForFloors()
 	return end, p.copyRecords(outcomes, pages)
+}
+
+// checkFirstPage returns the errors of recoverPage that depend on no record, and so on no earlier write.
+func (p *partitionRecovery) checkFirstPage() error {
+	pager := p.newPager()
+	pager.PageSize = 1
+	pages := p.listAllPages(pager)
+	if err := p.checkPages(pages); err != nil || !p.isUnproven {
+		return err
+	}
+	return p.checkDataLoss(pages)
+}
+
+// checkDataLoss precedes any step that may lose a write.
+func (p *partitionRecovery) checkDataLoss(pages []*wire.Reply) error {
+	if err := p.checkReadErrors(pages); err != nil {
+		return err
+	}
+	return p.requireGeneration()
 }
 
 // listAllPages asks the silent servers again, unless they have already failed a partition.
@@ -97,17 +114,21 @@ func (p *partitionRecovery) recoverPage(pager *scan.Pager) (end wire.RecordID, e
 func (p *partitionRecovery) listAllPages(pager *scan.Pager) []*wire.Reply {
 	isUnnamed := func(id string) bool { return !slices.Contains(p.recovery.summary.BlockingIDs, id) }
 	for deadline := p.env.Now() + restartTimeout; ; p.admitLateServers() {
+		nextAttemptAt := p.env.Now() + remote.SilenceTimeout
 		pages := p.collectPages(pager, nil)
 		if !slices.ContainsFunc(p.findSilentIDs(pages), isUnnamed) || p.env.Now() >= deadline || p.env.Err() != nil || p.env.Store().Map() != p.clusterMap {
 			return pages
 		}
-		task.Sleep(p.env, remote.SilenceTimeout)
+		task.Sleep(p.env, nextAttemptAt-p.env.Now())
 	}
 }
 
 // admitLateServers sends the map to the group again, and lets the servers list their copies that missed the survey's start.
 func (p *partitionRecovery) admitLateServers() {
-	for index, reply := range p.ExchangeMapsWithRequired(p.servers, p.recovery.options.isRequired) {
+	isLate := func(id string) bool {
+		return p.recovery.options.isRequired(id) && !p.hasConfirmedMap(id) && !p.hasRestarted[id]
+	}
+	for index, reply := range p.SendMapWithRequired(p.servers, isLate) {
 		id := p.servers[index].ID
 		if _, takesPart := p.bootIDs[id]; reply != nil && !takesPart && !slices.Contains(p.recovery.options.IgnoredIDs, id) {
 			p.hasRestarted[id] = true

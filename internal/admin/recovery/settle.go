@@ -15,7 +15,11 @@ import (
 	"pickett.example/maskstore/internal/repair/verdict"
 )
 
-const maxConcurrentSettleCount = 16
+const (
+	maxConcurrentSettleCount = 16
+	// maxFirstPassCount allows for the two epochs of another command.
+	maxFirstPassCount = 3
+)
 
 // SettleOptions are the arguments of SettleIDs. Of the functions, only Publish blocks.
 type SettleOptions struct {
@@ -48,21 +52,42 @@ func SettleIDs(env remote.Environment, ids []wire.RecordID, options SettleOption
 			sequences = append(sequences, []wire.RecordID{id})
 		}
 	}
-	var suspensions []*suspension
-	first := startSurvey(env, nil)
-	if !first.clusterMap.UsesBallots() {
-		return cluster.ErrUpgradeUnfinished
-	}
-	err := first.runSettlements(sequences, options, func(s *settlement) error {
-		err := s.run()
-		if errors.Is(err, errNeedsSuspension) {
-			suspensions = append(suspensions, &suspension{record: s.record, vouched: s.findHighestVouched(getCopies(s.pages, s.record))})
+	pass := firstPass{options: options, results: map[wire.RecordID]error{}}
+	for attempt := 1; ; attempt++ {
+		first := startSurvey(env, nil)
+		if !first.clusterMap.UsesBallots() {
+			return cluster.ErrUpgradeUnfinished
+		}
+		err := first.runSettlements(sequences, options, pass.settleOnce)
+		if errors.Is(err, scan.ErrNoWriteQuorum) && attempt < maxFirstPassCount && first.isOutdated() {
+			continue
+		}
+		for batch := range slices.Chunk(pass.suspensions, suspensionBatchSize) {
+			err = errors.Join(err, settleBatch(first, batch, options))
 		}
 		return err
-	})
-	for batch := range slices.Chunk(suspensions, suspensionBatchSize) {
-		err = errors.Join(err, settleBatch(first, batch, options))
 	}
+}
+
+// firstPass settles the records that need no write, and collects the others. It is repeated after a map change.
+type firstPass struct {
+	options     SettleOptions
+	results     map[wire.RecordID]error // nil or errNeedsSuspension; never iterated
+	suspensions []*suspension
+}
+
+func (p *firstPass) settleOnce(s *settlement) error {
+	id := s.record
+	if err, isDone := p.results[id]; isDone {
+		return err
+	}
+	err := s.run()
+	if errors.Is(err, errNeedsSuspension) {
+		p.suspensions = append(p.suspensions, &suspension{record: s.record, vouched: s.findHighestVouched(getCopies(s.pages, s.record))})
+	} else if err != nil {
+		return err
+	}
+	p.results[id] = err
 	return err
 }
 

@@ -93,10 +93,12 @@ func (s *settlement) settleUnidentified() error {
 }
 
 func (s *settlement) rejectForgeries() error {
-	// The version may be lost, so no client may still use a reply that has it.
-	task.Sleep(s.env, evidenceExpiryDelay)
-	if err := s.listRelatedIDs(); err != nil {
-		return err
+	if !slices.Contains(s.pages, nil) { // A silent member causes the refusal below, which needs no wait.
+		// The version may be lost, so no client may still use a reply that has it.
+		task.Sleep(s.env, evidenceExpiryDelay)
+		if err := s.listRelatedIDs(); err != nil {
+			return err
+		}
 	}
 	dispute := s.newDispute(s.fetchCandidates(s.record))
 	var forgerIDs, holderIDs []string

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -70,6 +71,12 @@ func startSurvey(env remote.Environment, isRequired func(id string) bool) *surve
 	return s
 }
 
+// isOutdated reports whether the cluster has a newer map, under which correct servers refuse the survey's requests.
+func (s *survey) isOutdated() bool {
+	s.ExchangeMaps(remote.GetServers(s.clusterMap))
+	return s.env.Store().Map().Epoch != s.clusterMap.Epoch
+}
+
 // hasConfirmedMap reports whether the server has shown the survey's map, whose suspensions it therefore enforces.
 func (s *survey) hasConfirmedMap(id string) bool {
 	_, hasBootID := s.bootIDs[id]
@@ -90,10 +97,15 @@ func (s *survey) findServer(id string) (cluster.Server, bool) {
 // waitForEarlierWrites makes the same wait as a catch-up. Afterwards no write to partitions can
 // complete with an acknowledgement from an earlier boot ID or epoch, unless the partition is in unfenced.
 func (s *survey) waitForEarlierWrites(partitions []uint32) {
+	task.Sleep(s.env, s.fenceEarlierWrites(partitions)-s.env.Now())
+}
+
+// fenceEarlierWrites begins the wait of waitForEarlierWrites, and returns the time at which it ends.
+func (s *survey) fenceEarlierWrites(partitions []uint32) time.Duration {
 	s.unfenced = s.FencePreviousEpoch(s.clusterMap, slices.DeleteFunc(slices.Clone(partitions), func(partition uint32) bool {
 		return remote.FindJoiningMember(s.clusterMap, partition) == verdict.NoMember
 	}))
-	task.Sleep(s.env, scan.CatchUpDelay)
+	return s.env.Now() + scan.CatchUpDelay
 }
 
 // activate sends each server its Activate, if getActivation returns one, and returns the IDs of those that did not confirm it.

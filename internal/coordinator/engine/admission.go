@@ -62,12 +62,14 @@ type scheduler struct {
 	jobCount       uint64
 	freeSlotCount  int
 	reads          map[wire.RecordID]*job // each record's latest unfinished shareable read
-	queue          []*job                 // wait for a slot
+	queue          []*job                 // wait for a slot; an entry counts only while its job isQueued
 	batch, spare   []*job                 // have a slot
 	batchTimer     clock.Timer
 	unflushed      []*server
 	activity       activityMeter
 	deadlines      deadlineFilter
+	window         congestionWindow
+	foreign        foreignDelayMeter
 }
 
 func (s *scheduler) submit(o *Operation) {
@@ -99,6 +101,9 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 	}
 	if latest != nil && !latest.isStarted && latest.readOptions.MaxValueBytes == o.Read.MaxValueBytes {
 		o.job, latest.operations = latest, append(latest.operations, o)
+		if latest.isQueued && o.calledAt < s.window.overloadedUntil {
+			s.queue = append(s.queue, latest) // It has the newest call again.
+		}
 		return
 	}
 	j := newJob(s.engine, o)
@@ -111,7 +116,7 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 	if latest != nil && latest.hasSlot && (j.load == loadSaturated || o.calledAt-latest.calledAt > slowJobTime) {
 		latest.next = j
 	} else {
-		s.enqueueLocked(j)
+		s.enqueueLocked(o.calledAt, j)
 	}
 }
 
@@ -134,11 +139,16 @@ func (s *scheduler) hasFreeSlotLocked() bool {
 	return s.freeSlotCount > 0
 }
 
-func (s *scheduler) enqueueLocked(j *job) {
-	if !s.hasFreeSlotLocked() {
-		s.queue = append(s.queue, j)
+func (s *scheduler) enqueueLocked(now time.Duration, j *job) {
+	if s.hasFreeSlotLocked() && !s.isHeldBackLocked(now, j) {
+		s.assignSlotLocked(j)
 		return
 	}
+	j.isQueued = true
+	s.queue = append(s.queue, j)
+}
+
+func (s *scheduler) assignSlotLocked(j *job) {
 	s.freeSlotCount--
 	j.hasSlot, s.batch = true, append(s.batch, j)
 }
@@ -149,19 +159,43 @@ func (s *scheduler) releaseSlotLocked(now time.Duration, j *job) {
 		return
 	}
 	j.hasSlot = false
-	for s.freeSlotCount++; len(s.queue) > 0 && s.hasFreeSlotLocked(); {
-		queued := s.queue[0]
-		s.queue[0], s.queue = nil, s.queue[1:]
-		s.failOperationsLocked(queued, func(o *Operation) error { return s.checkQueueTime(now, o) })
-		if len(queued.operations) > 0 {
-			s.enqueueLocked(queued)
+	for s.freeSlotCount++; len(s.queue) > 0 && s.hasFreeSlotLocked() && !s.isHeldBackLocked(now, s.queue[0]); {
+		if queued := s.dequeueLocked(now); queued != nil {
+			s.assignSlotLocked(queued)
 		}
 	}
 	if j.next != nil {
-		s.enqueueLocked(j.next)
+		s.enqueueLocked(now, j.next)
 		j.next = nil
 	}
 }
+
+// dequeueLocked removes one entry from the queue, and returns its job unless that has nothing to start.
+func (s *scheduler) dequeueLocked(now time.Duration) (j *job) {
+	oldest := s.queue[0]
+	isOldestDue := !oldest.isQueued || len(oldest.operations) == 0 || hasWaitedTooLong(now, oldest.operations[0])
+	if last := len(s.queue) - 1; now < s.window.overloadedUntil && !isOldestDue {
+		j = s.queue[last]
+		s.queue[last], s.queue = nil, s.queue[:last]
+	} else {
+		j = oldest
+		s.queue[0], s.queue = nil, s.queue[1:]
+	}
+	if !j.isQueued {
+		return nil
+	}
+	j.isQueued = false
+	s.failOperationsLocked(j, func(o *Operation) error { return s.checkQueueTime(now, o) })
+	if len(j.operations) > 0 {
+		return j
+	}
+	if now < s.window.limitedUntil {
+		s.window.overloadedUntil = now + filterDuration
+	}
+	return nil
+}
+
+func hasWaitedTooLong(now time.Duration, o *Operation) bool { return now-o.calledAt > o.Deadline-now }
 
 // checkQueueTime runs when a slot has been released and o has left the queue. Withholding slots only saves
 // CPU time, so it causes no refusal as long as the other free slots would suffice for o and the whole queue.
@@ -169,7 +203,7 @@ func (s *scheduler) checkQueueTime(now time.Duration, o *Operation) error {
 	switch queueTime := now - o.calledAt; {
 	case queueTime > maxQueueTime && 1+len(s.queue) > s.freeSlotCount-1:
 		return errNoSlot
-	case queueTime > o.Deadline-now || !s.isFeasibleLocked(now, o):
+	case hasWaitedTooLong(now, o) || !s.isFeasibleLocked(now, o):
 		return errTooLate
 	}
 	return nil

@@ -1,6 +1,10 @@
 package engine
 
-import "time"
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/prefetch"
+)
 
 // This file starts a client's concurrent jobs together, so that each server gets one write system
 // call for all of them.
@@ -13,6 +17,9 @@ const (
 	// A queueing delay below minBatchDelay is ordinary jitter.
 	minBatchDelay = 2 * time.Millisecond
 	maxBatchDelay = 10 * time.Millisecond
+	// A batch stays open for foreignDelayFactor times the excess of the foreign delay over minBatchDelay, if that is longer.
+	foreignDelayFactor   = 4
+	maxForeignBatchDelay = 30 * time.Millisecond
 )
 
 // requestFlush lets the requests that replies caused, such as a write's Store and Commit,
@@ -55,7 +62,10 @@ func (s *scheduler) getBatchDelayLocked() time.Duration {
 	if delay < minBatchDelay || s.operationCount < s.limits.SaturationCount {
 		return 0
 	}
-	return min(delay, maxBatchDelay)
+	if len(s.queue) > 0 { // The slots bound the batch, and a longer delay would only keep them idle.
+		return min(delay, maxBatchDelay)
+	}
+	return max(min(delay, maxBatchDelay), min(foreignDelayFactor*(s.foreign.delay-minBatchDelay), maxForeignBatchDelay))
 }
 
 // startBatch starts the jobs that have a slot, and writes the queued requests of every server.
@@ -64,6 +74,7 @@ func (s *scheduler) startBatch() {
 	s.hasLeader.Store(false)
 	if batch := s.batch; len(batch) > 0 {
 		s.batch, s.spare = s.spare, nil
+		prefetchJobs(batch)
 		for _, j := range batch {
 			j.isStarted = true
 			j.updateDeadlinesLocked()
@@ -75,6 +86,9 @@ func (s *scheduler) startBatch() {
 		}
 		clear(batch)
 		s.mutex.Lock()
+		if s.operationCount >= s.limits.SaturationCount {
+			s.foreign.recordBatch(now, s.engine.options.Clock.Now())
+		}
 		s.spare = batch[:0]
 	}
 	var buffer [32]*server
@@ -87,6 +101,18 @@ func (s *scheduler) startBatch() {
 	}
 	if hasMoreJobs { // a job that ended at its start has passed on its slot
 		s.requestFlush()
+	}
+}
+
+// prefetchJobs requires the scheduler's mutex. The callers have created the jobs on other cores.
+func prefetchJobs(jobs []*job) {
+	for _, j := range jobs {
+		prefetch.LoadValue(j)
+	}
+	for _, j := range jobs {
+		for _, o := range j.operations {
+			prefetch.LoadValue(&o.Deadline)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // measureP99 returns the simulated read latency of callers that each pause for interval between reads.
@@ -33,6 +34,7 @@ func (f *fixture) measureP99(callerCount int, interval time.Duration) time.Durat
 }
 
 func TestLiarsDelayReadsNoMoreThanStoppedServers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	delayEveryTenth := func(delay time.Duration) func(*wire.Request, *wire.Reply) time.Duration {
 		replyCount := 0
 		return func(*wire.Request, *wire.Reply) time.Duration {

@@ -30,15 +30,20 @@ const (
 	phaseReplaying                  // it transmits only the requests that are not in flatRound.requests
 )
 
-// flatRound is all that an execution keeps of its first round.
-type flatRound struct {
+// flatReplies is the part of a flatRound that each reply changes.
+type flatReplies struct {
 	phase flatPhase
 	// awaitedCount is the number of further replies after which the operation resumes.
 	awaitedCount int
-	requests     []flatRequest
 	// frames has each held reply as the index of its request, followed by its frame without the value.
 	frames []byte
 	value  []byte // that of the held replies which have one
+}
+
+// flatRound is all that an execution keeps of its first round.
+type flatRound struct {
+	flatReplies
+	requests []flatRequest
 
 	group   register.Group
 	startAt time.Duration

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestCallersBehindAFIFOQueueKeepMostOfThePeak(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// countSuccesses lets workers take the arrivals in order. It counts those that succeed in the last two seconds.
 	countSuccesses := func(workerCount int, arrivalInterval, timeout time.Duration) (successCount int) {
 		f := newFixture(t, DefaultLimits)

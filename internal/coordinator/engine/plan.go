@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -102,7 +103,10 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	case request.load == loadBusy:
 		plan.AskCount += spareCount // most suspects are correct, and nearer than those that replace them
 	}
-	if !isBusy {
+	// Further copies of a value would fill the downlink's queue, in which an upload's TCP acknowledgements wait too.
+	if r.isBehindUpload() && !request.needsWriteQuorum {
+		plan.ProviderDelay = rpc.StallTime
+	} else if !isBusy {
 		plan.ValueCount = thresholds.Vouch
 	}
 	reliedCount := thresholds.WriteQuorum

@@ -41,6 +41,7 @@ type ranking struct {
 	thresholds                         quorum.Thresholds
 	memberCount                        int
 	responsive, disconnected, excluded quorum.Set
+	uploading                          quorum.Set // see rpc.Peer.IsUploading
 	hasMisses                          bool
 }
 
@@ -66,6 +67,9 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 		r.responsive.Add(member)
 	}
 	r.hasMisses = r.hasMisses || c.missScore > 0
+	if c.isUploading {
+		r.uploading.Add(member)
+	}
 	r.estimates = append(r.estimates[:member], estimate{timeout, delay, c.RoundTrip, c.MinRoundTrip, c.BaseRoundTrip, c.missScore})
 	r.order = append(r.order[:member], uint8(member))
 	for index := member; index > 0 && delay < r.estimates[r.order[index-1]].delay; index-- {
@@ -110,3 +114,6 @@ func (r *ranking) getQueueingDelay() (delay time.Duration) {
 	}
 	return delay / time.Duration(r.thresholds.Exclusion)
 }
+
+// isBehindUpload reports whether an upload occupies the client's link. Up to b members may merely have stopped reading.
+func (r *ranking) isBehindUpload() bool { return r.uploading.Len() >= r.thresholds.Vouch }

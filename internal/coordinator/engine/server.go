@@ -33,10 +33,11 @@ type condition struct {
 	rpc.Health
 	excludedUntil time.Duration
 	missScore     int32
+	isUploading   bool // see rpc.Peer.IsUploading
 }
 
 func (s *server) getCondition() condition {
-	return condition{s.peer.Health(), time.Duration(s.excludedUntil.Load()), s.missScore.Load()}
+	return condition{s.peer.Health(), time.Duration(s.excludedUntil.Load()), s.missScore.Load(), s.peer.IsUploading()}
 }
 
 // claimInterval reports whether the time in next has come, and if so moves it interval ahead.

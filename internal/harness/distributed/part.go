@@ -33,7 +33,8 @@ type Part struct {
 	Problem        string // why the process could not finish its run
 	// RoundTrips is what a load process measured before the run, by server index. It is 0 for a server that did not answer.
 	RoundTrips        []time.Duration
-	SharesCertificate bool // among the clients of a load process
+	SharesCertificate bool    // among the clients of a load process
+	StolenCores       float64 // see usage.MeasureStolenCores
 	// Probe is set only by a probe, which counts as an injector.
 	Probe *probe.Result `json:",omitempty"`
 	load.Recording

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func newPutIf(expected, found, value ValueID, call, end time.Duration) Operation {
@@ -82,6 +84,7 @@ func generateConditionalHistory(random *rand.Rand, length, concurrency int) []Op
 }
 
 func TestConditionalCheckAgreesWithUnconstrainedPorcupine(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random, countByVerdict := rand.New(rand.NewPCG(4, 4)), map[bool]int{}
 	for range 10_000 {
 		operations := generateConditionalHistory(random, 2+random.IntN(40), 1+random.IntN(4))

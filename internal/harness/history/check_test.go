@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func isAbsent(_ uint32, value ValueID) bool { return value == Absent }
@@ -108,6 +110,7 @@ func searchLinearization(accesses []access) bool {
 }
 
 func TestCheckAgreesWithUnconstrainedPorcupine(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	countByVerdict := map[bool]int{}
 	for range 10_000 {

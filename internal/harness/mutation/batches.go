@@ -1,6 +1,6 @@
 package mutation
 
-// These mutations break the rules of the queue of writers and of its batches (docs/patches.md).
+// These mutations break the rules of the queue of writers and of its batches (docs/conditional-writes.md).
 func init() {
 	addBallotMutations("internal/protocol/proposer", batchMutations)
 	addBallotMutations("internal/protocol/replica/queue", queueMutations)

@@ -53,7 +53,7 @@ func init() {
 			Old: "suppliedFraction * float64(", New: "1 * float64(", BreaksProgress: true,
 		},
 		{
-			Name: "bulk-copy-settles-for-lying-listings", File: "internal/repair/verdict/comparison.go", Test: "TestLyingSourcesForceNoReadsInARefill",
+			Name: "bulk-copy-settles-for-lying-listings", File: "internal/repair/verdict/comparison.go", Test: "TestRefillWaitsForTheListingsThatSpareItsReads",
 			Old: "c.NeedsVotes || found.Stable.Version == nil", New: "false", BreaksProgress: true,
 		},
 		{

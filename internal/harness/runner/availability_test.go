@@ -1,11 +1,13 @@
 package runner
 
-import "testing"
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/slowtest"
+)
 
 func TestGatewayAndGoClientsShareOneHistoryAcrossAPowerOff(t *testing.T) {
-	if testing.Short() {
-		t.Skip("restarts three servers under load")
-	}
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	r := runLoadedScenario(t, loadScenario(t, "region-loss",
 		"cluster={servers=10, group_size=10, partitions=64}", "duration=3s", "timeout=1m", "read_back_all=false",

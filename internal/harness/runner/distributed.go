@@ -110,6 +110,7 @@ func (e *experiment) recordShard(
 		return err
 	}
 	injector, profiling := e.newInjector(start, target{}, false), e.startProfiles(ctx, start, true, nil, profileDirectory)
+	defer e.startStealMeasurement(ctx, start, part)()
 	err = source.applyLoad(ctx, injector, nil)
 	part.Recording, part.SharesCertificate = source.getRecording(), e.clientDirectory == ""
 	clock.ConvertHistory(part.Operations, start, rendezvous.Start)
@@ -160,6 +161,7 @@ func (e *experiment) injectFaults(ctx context.Context, rendezvous Rendezvous, cl
 	joinedAt := time.Since(start) // positive only if the injector is resumed
 	events := slices.DeleteFunc(slices.Clone(e.schedule), func(event fault.Event) bool { return event.End <= joinedAt })
 	faults.Go(func() error { return injector.RunSchedule(ctx, events) })
+	defer e.startStealMeasurement(ctx, start, part)()
 	part.Usage = e.measureDaemons(ctx, start, listProcesses)
 	if joinedAt > e.Warmup.Duration {
 		for index := range part.Usage { // The report divides by the whole duration.
@@ -254,33 +256,11 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 	}
 	r := e.buildReport(ctx, merged, e.schedule, mergeRoundTrips(parts))
 	e.addProbes(r, parts)
-	addStarvedProcesses(r, parts)
+	e.addMachineNotes(r, parts)
 	r.AddNote("merged %d recordings; the check allows for a clock error of %.3f ms on average, %.3f ms at most", len(parts), totalError/max(operationCount, 1), maxError)
 	addIdentityNote(r, slices.ContainsFunc(parts, func(part *distributed.Part) bool { return part.SharesCertificate }))
 	if len(problems) > 0 {
 		r.AddProblem("%d processes failed: %q", len(problems), problems[:min(len(problems), maxMessageCount)])
 	}
 	return r
-}
-
-// addStarvedProcesses names the load processes that called over 1% of their operations late. Those distort every p99.
-func addStarvedProcesses(r *report.Report, parts []*distributed.Part) {
-	const maxDispatchLag = 100 * time.Millisecond
-	var indexes []int
-	for _, part := range parts {
-		var count, lateCount int
-		for operation := range part.Operations.All {
-			count++
-			if operation.Call-operation.Scheduled > maxDispatchLag {
-				lateCount++
-			}
-		}
-		if 100*lateCount > count {
-			indexes = append(indexes, part.Shard.Index)
-		}
-	}
-	if len(indexes) > 0 {
-		slices.Sort(indexes)
-		r.AddNote("load processes %v have a dispatch lag p99 above %v; each runs on its index modulo the machine count", indexes, maxDispatchLag)
-	}
 }

@@ -89,6 +89,9 @@ func checkMergedReport(t *testing.T, r *report.Report) {
 	if !strings.Contains(strings.Join(r.Notes, "\n"), "merged 5 recordings") || len(r.Faults) != 1 {
 		t.Errorf("notes are %q and faults are %+v, expected 5 recordings and 1 fault", r.Notes, r.Faults)
 	}
+	if notes := strings.Join(r.Notes, "\n"); !strings.Contains(notes, "load process, in ms: lowest") || strings.Contains(notes, "ms: lowest 0.00") {
+		t.Errorf("notes are %q, expected a read p99 for each load process", r.Notes)
+	}
 }
 
 // TestUpgradeOfClients lets this release stand in for the previous one.

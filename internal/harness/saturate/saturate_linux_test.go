@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestOneServerAnswersASaturatingAndAPacedLoad(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts a cluster")
-	}
+	slowtest.SkipIfShort(t)
 	options := Options{
 		BinaryPath: clustertest.BuildBinary(t, "maskstore"), ClientCount: 2000, RecordCount: 100, ValueBytes: 1500,
 		Rates: []int{0, 8000}, Duration: 500 * time.Millisecond, CachedShare: 0.5,

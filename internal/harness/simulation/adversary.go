@@ -69,7 +69,7 @@ func (a *adversary) handleCall(c *call) {
 		return
 	case kind == wire.KindTicket:
 		reply.Ticket = a.inventTicketReply(request)
-	case kind == wire.KindReportTerms || kind == wire.KindAdvance || kind == wire.KindSetFloor:
+	case kind == wire.KindReportTerms || kind == wire.KindAdvance || kind == wire.KindSetFloor || kind == wire.KindReinstate:
 		reply.Terms = a.inventTerms(c, selected)
 	case request.Minimum.IsExclusive():
 		reply = a.answerWriter(c, selected)

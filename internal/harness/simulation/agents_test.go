@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 var dividedAgentCount = flag.Int("agents", 4, "the agents of TestAgentsDivideARefill")
@@ -101,6 +102,7 @@ func (s *script) measureSharedRefill(recordCount int, soloDuration time.Duration
 }
 
 func TestAgentsDivideARefill(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const recordCount, soloDuration = 4096, 16 * time.Second
 	solo := newAgentsScript(t, 1).measureSharedRefill(recordCount, soloDuration)
 	shared := newAgentsScript(t, *dividedAgentCount).measureSharedRefill(recordCount, soloDuration)
@@ -110,6 +112,7 @@ func TestAgentsDivideARefill(t *testing.T) {
 }
 
 func TestAgentsTakeOverARefill(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const recordCount, soloDuration = 2048, 16 * time.Second
 	faults := map[string]func(*script, *host){
 		"crashed": func(_ *script, h *host) { h.stop() },

@@ -119,7 +119,7 @@ func (a *adversary) alterBallot(r *record, version wire.Version) wire.Version {
 	return version
 }
 
-// inventTerms returns a liar's reply to a ReportTerms, an Advance or a SetFloor. It confirms each advance, and otherwise
+// inventTerms returns a liar's reply to a request about terms. It denies any change, confirms each advance, and otherwise
 // supports the correct member with the lowest term, claims an inflated term, or pretends to have restarted.
 func (a *adversary) inventTerms(c *call, selected strategy) *wire.TermsReply {
 	reply := &wire.TermsReply{ChangeCount: uint64(a.sim.now / a.period)}
@@ -129,6 +129,10 @@ func (a *adversary) inventTerms(c *call, selected strategy) *wire.TermsReply {
 		requested = request.Advance.Terms
 	case wire.KindSetFloor:
 		requested = request.SetFloor.Terms
+	case wire.KindReinstate:
+		for _, partition := range request.Reinstate.Partitions {
+			requested = append(requested, wire.PartitionTerm{Partition: partition, Term: a.drawTerm(selected, partition)})
+		}
 	default:
 		for _, partition := range request.ReportTerms.Partitions {
 			requested = append(requested, wire.PartitionTerm{Partition: partition, Term: a.drawTerm(selected, partition)})
@@ -139,7 +143,7 @@ func (a *adversary) inventTerms(c *call, selected strategy) *wire.TermsReply {
 		reply.BootID, reply.FloorlessCount = a.random.Uint64(), 1
 	}
 	for _, partition := range requested {
-		report := wire.TermReport{State: wire.TermFloored, Term: partition.Term, Floor: partition.Term}
+		report := wire.TermReport{State: wire.TermFloored, Term: partition.Term, Floor: partition.Term, IsUnchanged: c.request.AsksTermChanges}
 		if hasRestarted {
 			report.State, report.Floor = wire.TermKept, 0
 		}

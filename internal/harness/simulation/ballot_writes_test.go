@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // countWriteRounds returns the number of rounds in which the write that start begins contacts a correct member.
@@ -175,6 +176,7 @@ func TestLargeEditFinishesWhileLiarsWithholdTablesAndFeignRestarts(t *testing.T)
 }
 
 func TestRecordAcceptsMoreRequestIDsThanItsTableHolds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const requestCount = 2000
 	s := newWriteScript(t, BallotsFromStart)
 	s.checksOnlyResults, s.skipsMaintenance = true, true

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
@@ -52,7 +51,8 @@ func (s *bulkScript) measureRefill() time.Duration {
 	wipeDisks(s.target)
 	h := s.startAgent(agent.Options{AntiEntropyInterval: time.Hour})
 	s.interceptMessage = func(m message) {
-		if m.host == h && m.reply == nil {
+		isProbe := m.request.Kind == wire.KindInstallBatch && len(m.request.Batch.Copies) == 0
+		if m.host == h && m.reply == nil && !isProbe {
 			s.requestCounts[m.request.Kind]++
 			m.forEachUpload(func(*call) { s.uploadCount++ })
 		}
@@ -299,17 +299,45 @@ func TestBatchesFitASlowLink(t *testing.T) {
 }
 
 func TestRefillYieldsToClientsAtASharedBottleneck(t *testing.T) {
-	knownbug.ExpectFailure(t, "bulk-1", "a read during the refill took", func(t *testing.T) {
-		s := newBulkScript(t)
-		s.writeToAll()
-		s.installRecords(4096, s.servers[:10])
-		s.addBottleneck(1, func(m message) bool { return m.reply == nil })
-		wipeDisks(s.target)
-		s.startDefaultAgent()
-		s.waitUntil("the refill is half done", func() bool { return s.target.replica.Status().RecordCount > 2048 })
-		startedAt := s.now
-		s.waitForResult(s.startRead(s.addClient()))
-		duration := s.now - startedAt
-		s.require(duration < 100*time.Millisecond, "a read during the refill took %v, expected under 100ms", duration)
+	for name, isBehindBottleneck := range map[string]func(*bulkScript, message) bool{
+		"requests": func(_ *bulkScript, m message) bool { return m.reply == nil },
+		"the target's site": func(s *bulkScript, m message) bool {
+			return m.reply == nil && (m.server == s.target || m.host.role == pki.RoleClient)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBulkScript(t)
+			s.writeToAll()
+			s.installRecords(4096, s.servers[:10])
+			s.addBottleneck(1, func(m message) bool { return isBehindBottleneck(s, m) })
+			wipeDisks(s.target)
+			s.startDefaultAgent()
+			s.waitUntil("the refill is half done", func() bool { return s.target.replica.Status().RecordCount > 2048 })
+			var durations []time.Duration
+			for s.target.replica.Status().RecordCount < 4096 {
+				startedAt, read := s.now, s.startRead(s.addClient())
+				read.onDone = func() { durations = append(durations, s.now-startedAt) } // waitForResult polls only every 100 ms.
+				s.waitForResult(read)
+			}
+			s.require(durations[0] < 100*time.Millisecond, "a read during the refill took %v, expected under 100ms", durations[0])
+			// The window does not cover the listings, of which one page takes 0.4 s on this link.
+			slices.Sort(durations)
+			median := durations[len(durations)/2]
+			s.require(median < 50*time.Millisecond, "the median read during the refill took %v, expected under 50ms", median)
+		})
+	}
+}
+
+// The first five listings show that the target has missed every record, but only two of them list a committed version:
+// one correct member lacks the records, and the liars list them as pending.
+func TestRefillWaitsForTheListingsThatSpareItsReads(t *testing.T) {
+	s := newBulkScript(t)
+	s.installRecords(bulkRecordCount, slices.Concat(s.liars, s.lagging[1:], s.holders))
+	s.alterReplies(wire.KindList, alterEntries(func(e *wire.ListEntry) { e.Committed, e.Pending = wire.Version{}, []wire.Version{e.Committed} }))
+	s.delayReplies(50*time.Millisecond, func(m message) bool {
+		return m.request.Kind == wire.KindList && slices.Contains(s.holders[2:], m.server)
 	})
+	s.preventEarlyCopies()
+	s.measureRefill()
+	s.require(s.requestCounts[wire.KindRead] == 0, "the agent sent %d Reads, expected none", s.requestCounts[wire.KindRead])
 }

@@ -10,6 +10,9 @@ import (
 // GCPercent suits a process that runs a Campaign. The live heap is tiny, so by default the collector would run almost constantly.
 const GCPercent = 1000
 
+// MemoryLimitBytes is the soft limit that goes with GCPercent, which would multiply the occasional large heap by eleven.
+const MemoryLimitBytes = 4 << 30
+
 // Campaign is a range of seeds.
 type Campaign struct {
 	Options

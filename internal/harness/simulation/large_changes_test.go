@@ -3,9 +3,12 @@ package simulation
 import (
 	"runtime"
 	"testing"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestSeedsWithLargeChangesKeepThePromises(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	campaign := Campaign{
 		Options:   Options{Ballots: BallotsFromStart, HasLargeChanges: true},
 		SeedCount: testSeedCount / 20, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 3,

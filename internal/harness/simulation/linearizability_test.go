@@ -66,3 +66,47 @@ func TestCheckHistoryDecidesManyConcurrentWrites(t *testing.T) {
 		t.Error("a value that changed without a write is accepted")
 	}
 }
+
+// The first two writes took effect against the order of their versions, as across a recovery, so the search in that order fails.
+// Many slow reads overlap them, of which the full search would try every subset.
+func TestCheckHistoryDecidesManyConcurrentReadsOfUnorderedWrites(t *testing.T) {
+	const readCount = 40
+	high, low := wire.Version{Counter: 2}, wire.Version{Counter: 1}
+	r := &record{historyClock: 1000}
+	addAccess := func(kind operationKind, version wire.Version, startedAt, endedAt int64) {
+		r.history = append(r.history, &access{kind: kind, version: version, startedAt: startedAt, endedAt: endedAt})
+	}
+	addAccess(kindWrite, low, 1, 300)
+	addAccess(kindWrite, high, 2, 301)
+	for index := range int64(readCount) {
+		addAccess(kindRead, low, 10+index, 400+index)
+	}
+	addAccess(kindRead, high, 100, 101)
+	addAccess(kindRead, low, 500, 501)
+	if actual := r.checkHistory(); actual != porcupine.Ok {
+		t.Errorf("result is %s, expected %s", actual, porcupine.Ok)
+	}
+	addAccess(kindRead, high, 502, 503)
+	if r.checkHistory() == porcupine.Ok {
+		t.Error("a value that returned without a write is accepted")
+	}
+}
+
+func TestUnfinishedWriteExplainsARefusalOnlyAsTheBaseOfALaterVersion(t *testing.T) {
+	for isBase, expected := range map[bool]porcupine.CheckResult{true: porcupine.Ok, false: porcupine.Illegal} {
+		unfinished, later := wire.Version{Counter: 1}, wire.Version{Counter: 2}
+		r := &record{historyClock: 100, history: []*access{
+			{kind: kindWrite, version: unfinished, startedAt: 1},
+			{kind: kindConditionalWrite, startedAt: 2, endedAt: 3}, // It expects an absent record.
+			{kind: kindWrite, version: later, startedAt: 4, endedAt: 5},
+		}}
+		r.writes = []write{{unfinished, []byte("unfinished")}, {later, []byte("later")}}
+		r.ballots.hasHorizon = true
+		if r.markEffective(later); isBase {
+			r.ballots.successorETags = map[wire.Version][]wire.Version{unfinished: {later}}
+		}
+		if actual := r.checkHistory(); actual != expected {
+			t.Errorf("isBase is %t: result is %s, expected %s", isBase, actual, expected)
+		}
+	}
+}

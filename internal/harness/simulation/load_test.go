@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 var loadSeedCount = flag.Int("load-seeds", 3, "the number of seeds of each case of TestTroubleDoesNotMultiplyTheLoad")
@@ -134,6 +135,7 @@ func (t *traffic) addShare(other traffic, count int) {
 
 // The limits apply to the average over the seeds, because a cluster sees the sum of its workstations.
 func TestTroubleDoesNotMultiplyTheLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	troubles := listTroubles()
 	measured := make([][]troubleTraffic, *loadSeedCount)
 	t.Run("seeds", func(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // startMixedWriters has callerCount callers of w write r without a pause. It returns the seconds that their calls have taken so far.
@@ -55,6 +57,7 @@ func computeQuantile(samples []float64, quantile float64) float64 {
 
 // Without the demotion of tickets, the p99 of the other writers is over 2 s (writes-7).
 func TestLossyWriterDelaysOthersBriefly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var healthyDurations, lossyDurations []float64
 	for seed := range uint64(4) {

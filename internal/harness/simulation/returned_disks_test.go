@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -120,6 +120,17 @@ func activatePartition(servers []*server, partition uint32) {
 	}
 }
 
+// servePartition lets replacements accept writes. Only witness learns of their floor, which is the least that a Keeper ensures.
+func servePartition(replacements []*server, witness *server, partition uint32) {
+	report := wire.Request{Kind: wire.KindReportTerms, ReportTerms: &wire.ReportTermsRequest{Partitions: []uint32{partition}}}
+	floors := []wire.PartitionTerm{{Partition: partition, Term: witness.callDirectly(pki.RoleRepair, report).Terms.Reports[0].Term + 2}}
+	witness.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindAdvance, Advance: &wire.AdvanceRequest{Terms: floors}})
+	for _, server := range replacements {
+		server.callDirectly(pki.RoleRepair, *remote.NewSetFloorRequest(server.callDirectly(pki.RoleRepair, report).Terms.BootID, floors))
+	}
+	activatePartition(replacements, partition)
+}
+
 func (s *script) requireStateOnAllButOne(servers []*server, partition uint32, expected wire.State) {
 	matchCount := 0
 	for _, server := range servers {
@@ -151,10 +162,10 @@ func (scenario remountScenario) requireOtherPartitionState(t *testing.T, expecte
 	other := s.initialMap.GetPartition(s.record.id)
 	served := (other + 1) % uint32(s.initialMap.PartitionCount)
 	wipeDisks(replaced...)
-	activatePartition(replaced, served)
+	servePartition(replaced, s.servers[9], served)
 	s.runFor(10 * time.Second)
 	if scenario.servesBothPartitions {
-		activatePartition(replaced, other)
+		servePartition(replaced, s.servers[9], other)
 	}
 	for _, server := range replaced {
 		server.restoreLastSnapshot()
@@ -176,9 +187,9 @@ func TestReturnedDirectoryIsOldWhereItMayHaveMissedWrites(t *testing.T) {
 }
 
 func TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed(t *testing.T) {
-	knownbug.ExpectFailure(t, "core4-3", "0 servers have the state active", func(t *testing.T) {
-		remountScenario{}.requireOtherPartitionState(t, wire.StateActive)
-	})
+	for _, restartsAgent := range []bool{false, true} {
+		remountScenario{restartsAgent: restartsAgent}.requireOtherPartitionState(t, wire.StateActive)
+	}
 }
 
 func TestServersRestoredFromMemoryImagesStopServing(t *testing.T) {

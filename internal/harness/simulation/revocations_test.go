@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // unmergeableEntryCount entries make two lists exceed the size of a union.
@@ -59,6 +60,7 @@ func TestAgentThatLacksARevocationActivatesNoServer(t *testing.T) {
 }
 
 func TestAgentWithTheListOfAMinorityActivatesNoServer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, minorityVersion := range []uint64{1, 3} {
 		s := newDefaultSizeScript(t)
 		s.writeToAll()

@@ -175,7 +175,20 @@ func Run(seed uint64, options Options) Result {
 	s.countTransportTotals()
 	s.counts[CountEvents] = s.eventCount
 	s.counts[CountSimulatedSeconds] = int(s.now.Round(time.Second) / time.Second)
+	defer s.releaseMemory()
 	return Result{Violation: s.violation, Counts: s.counts, Fingerprint: s.fingerprint.Sum64()}
+}
+
+// releaseMemory cuts the references of a finished run. The product's pooled objects keep some into it, and the
+// next run takes those objects, so each run would otherwise keep all earlier ones alive.
+func (s *simulation) releaseMemory() {
+	for _, h := range s.hosts {
+		*h = host{}
+	}
+	for _, finished := range s.servers {
+		*finished = server{}
+	}
+	*s = simulation{}
 }
 
 func newSimulation(seed uint64, options Options) *simulation {

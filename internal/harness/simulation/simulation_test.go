@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 const (
@@ -15,10 +17,12 @@ const (
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(GCPercent)
+	debug.SetMemoryLimit(MemoryLimitBytes)
 	os.Exit(m.Run())
 }
 
 func TestSeedsKeepThePromises(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	summary := Campaign{SeedCount: testSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 3}.Run(t.Context())
 	for _, violation := range summary.Violations {
 		t.Errorf("%v\nto see the run: maskstore-harness simulate --first-seed %d --seeds 1 --trace", violation, violation.Seed)
@@ -48,6 +52,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestASeedDeterminesItsRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fingerprints := map[uint64]bool{}
 	const seedCount = 120
 	for seed := range uint64(seedCount) {
@@ -66,6 +71,7 @@ func TestASeedDeterminesItsRun(t *testing.T) {
 }
 
 func TestEveryMutationIsCaught(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, mutation := range Mutations {
 		t.Run(string(mutation), func(t *testing.T) {
 			campaign := Campaign{

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/task"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // addBottleneck passes the messages that match through one queue of the given rate.
@@ -44,6 +45,7 @@ func (s *script) requireActivation(timeout time.Duration, servers ...*server) {
 }
 
 func TestSummariesPassASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, c := range map[string]struct{ serverCount, megabitsPerSecond int }{"the agent's link": {10, 4}, "one server's link": {1, 1}} {
 		t.Run(name, func(t *testing.T) {
 			s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 1 << 14})

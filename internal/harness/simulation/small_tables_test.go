@@ -6,9 +6,11 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/proposer"
 	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestSeedsWithSmallRequestTablesKeepThePromises(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	campaign := Campaign{
 		Options:   Options{Ballots: BallotsFromStart, HasSmallTables: true},
 		SeedCount: 200, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 3,

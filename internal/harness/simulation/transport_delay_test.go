@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // runWriters has callerCount callers write one after another for duration, and returns the longest write's seconds.
@@ -27,6 +29,7 @@ func (s *loadScript) runWriters(callerCount, valueBytes int, duration time.Durat
 }
 
 func TestTransportDoesNotTakeALongerRouteForItsOwnQueue(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		callerCount int
 		addedDelay  time.Duration
@@ -36,6 +39,34 @@ func TestTransportDoesNotTakeALongerRouteForItsOwnQueue(t *testing.T) {
 			s.expectAtMost("the slowest write's duration", s.runWriters(test.callerCount, recordValueBytes, 15*time.Second), 4)
 		})
 	}
+}
+
+// A write with a request ID begins with a Prepare, so a client that only sends such writes has no lookup to time.
+func TestTransportMeasuresALongerRouteWithoutLookups(t *testing.T) {
+	const callerCount, duration = 10, 15 * time.Second
+	layout := groupTopology
+	layout.partitionCount = 8 * callerCount // The script has a record for every eighth partition.
+	runScripts(t, layout, func(s *loadScript) {
+		s.addRoundTrip(250 * time.Millisecond)
+		endsAt, slowestSeconds := s.now+duration, 0.0
+		var startWrite func(r *record)
+		startWrite = func(r *record) {
+			startedAt, write := s.now, s.workstation.newCopy(r, s.newRepetition(r, true), nil)
+			write.valueBytes = recordValueBytes
+			write.progress.onDone = func() {
+				slowestSeconds = max(slowestSeconds, (s.now - startedAt).Seconds())
+				if s.now < endsAt {
+					s.schedule(time.Millisecond, func() { startWrite(r) })
+				}
+			}
+			write.start(operationTimeout)
+		}
+		for _, r := range s.records {
+			s.schedule(s.drawUniformDuration(500*time.Millisecond), func() { startWrite(r) })
+		}
+		s.runFor(duration + operationTimeout)
+		s.expectAtMost("the slowest write's duration", slowestSeconds, 4)
+	})
 }
 
 // The delay stands for servers or hosts that are near their capacity. This client's requests do not cause it.

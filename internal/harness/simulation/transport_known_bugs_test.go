@@ -54,17 +54,17 @@ func TestLargeReadMeetsItsDeadlineBesideSmallerReads(t *testing.T) {
 	})
 }
 
-func TestReadMeetsItsDeadlineBehindANewFirewallWithAStoppedMember(t *testing.T) {
-	knownbug.ExpectFailure(t, "simulator-35", "the read's duration .* expected at most", func(t *testing.T) {
-		for _, layout := range []topology{{faults: 1, groupSize: 5, serverCount: 5, partitionCount: 8}, groupTopology} {
-			runScripts(t, layout, func(s *loadScript) {
-				s.runFor(2 * time.Second)
-				s.blockDatagrams(s.servers...)
-				s.stopFirstDialedServers(refuseMessage, 1)
-				startedAt := s.now
-				s.runUntil(time.Minute, s.workstation.newRead(s.records[0], register.ReadOptions{}).start(0).hasSucceeded)
-				s.expectAtMost("the read's duration", (s.now - startedAt).Seconds(), operationTimeout.Seconds())
-			})
-		}
+// Each liar closes the connection that carries its Store, so it gets a first copy again and again.
+func TestLargeWriteOnASlowLinkEndsBesideLiarsThatCloseConnections(t *testing.T) {
+	knownbug.ExpectFailure(t, "hot-2", "the write did not succeed", func(t *testing.T) {
+		runScripts(t, topology{faults: 2, groupSize: 11, serverCount: 11, partitionCount: 8}, func(s *loadScript) {
+			s.limitLink(2, 25_000)
+			s.disconnectServers(dropMessage, s.servers[2])
+			startLie(s.servers[:2], evictClients)
+			write := s.workstation.newWrite(s.records[0], 131_073).start(0)
+			if !s.runUntil(30*time.Second, write.hasSucceeded) {
+				t.Errorf("seed %d: the write did not succeed within 30 s", s.seed)
+			}
+		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func (s *loadScript) countOpenConnections() (count int) {
@@ -69,6 +70,7 @@ func TestTransportReconnectsAtOnceAfterAnEviction(t *testing.T) {
 }
 
 func TestTransportShrinksItsWindowBehindAFullLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runScriptsForSeeds(t, 40, groupTopology, func(s *loadScript) {
 		s.limitLink(2, 1_000_000)
 		writeCount, maxBacklog := s.counts[CountWrites], time.Duration(0)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
@@ -27,13 +26,7 @@ func TestLostStoresAreRepeatedWithinAFewRoundTrips(t *testing.T) {
 }
 
 // The write needs every running member. One of them loses a Query, its Store, both repetitions and the probe of its check.
-func TestLostProbeCostsNeitherATimeoutNorADial(t *testing.T) { checkLostProbe(t, 1) }
-
-func TestLostProbeCostsAtMost900Milliseconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-link-3", "the write's duration .* expected at most", func(t *testing.T) { checkLostProbe(t, 0.9) })
-}
-
-func checkLostProbe(t *testing.T, maxSeconds float64) {
+func TestLostProbeCostsNeitherATimeoutNorADial(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
 		s.runFor(time.Second)
 		s.disconnectServers(dropMessage, s.servers[:2]...)
@@ -45,7 +38,7 @@ func checkLostProbe(t *testing.T, maxSeconds float64) {
 			packetCount++
 			return packetCount == 1 || (packetCount > 3 && packetCount <= 7) // The repeated Query and its reply pass.
 		}})
-		write := s.measureTraffic(func() { s.expectAtMost("the write's duration", s.measureWrite(100), maxSeconds) })
+		write := s.measureTraffic(func() { s.expectAtMost("the write's duration", s.measureWrite(100), 0.9) })
 		s.expectAtMost("the dial count", write.dialCount, 0)
 	})
 }
@@ -83,5 +76,24 @@ func TestRandomLossLeavesTheClientOnDatagrams(t *testing.T) {
 		tlsRequestCount := s.workstation.client.Stats().TLSRequestCount
 		s.runAtRate(2, 10*time.Second)
 		s.expectAtMost("the count of later requests over TLS", float64(s.workstation.client.Stats().TLSRequestCount-tlsRequestCount), 0)
+	})
+}
+
+// An idle client repeats few of its requests, because most operations end without the lost replies.
+func TestRandomLossLeavesAnIdleClientOnDatagrams(t *testing.T) {
+	runScriptsForSeeds(t, 40, groupTopology, func(s *loadScript) {
+		s.runFor(time.Second)
+		s.firewalls = []*firewall{{func(*packet) bool { return s.drawBool(0.3) }}}
+		s.measureRead()
+		s.runFor(2 * time.Second)
+		s.measureWrite(20_000)
+		s.runFor(2 * time.Second)
+		s.measureRead()
+		s.firewalls = nil
+		s.runFor(2 * time.Second)
+		s.measureRead()
+		s.runFor(8 * time.Second)
+		later := s.measureTraffic(func() { s.measureWrite(20_000) })
+		s.expectAtMost("the dial count after the loss", later.dialCount, 0)
 	})
 }

@@ -141,3 +141,60 @@ func TestClientWithoutCookiesBehindAFirewallNoticesTheEndOfAnOutage(t *testing.T
 		s.expectAtMost("the duration of the write after the outage", s.measureWrite(0), 4)
 	})
 }
+
+func TestReadMeetsItsDeadlineBehindANewFirewallWithAStoppedMember(t *testing.T) {
+	for _, layout := range []topology{{faults: 1, groupSize: 5, serverCount: 5, partitionCount: 8}, groupTopology} {
+		runScripts(t, layout, func(s *loadScript) {
+			s.runFor(2 * time.Second)
+			s.blockDatagrams(s.servers...)
+			s.stopFirstDialedServers(refuseMessage, 1)
+			startedAt := s.now
+			s.runUntil(time.Minute, s.workstation.newRead(s.records[0], register.ReadOptions{}).start(0).hasSucceeded)
+			s.expectAtMost("the read's duration", (s.now - startedAt).Seconds(), operationTimeout.Seconds())
+		})
+	}
+}
+
+// After a power loss, a thousand clients wait for each server. Their handshakes would delay its catch-up.
+func TestEndOfAnOutageCostsNoHandshake(t *testing.T) {
+	for _, outageTime := range []time.Duration{7 * time.Second, 11 * time.Second, 14 * time.Second} {
+		runScripts(t, groupTopology, func(s *loadScript) {
+			s.blockDatagrams(s.servers...)
+			outage := s.disconnectServers(refuseMessage, s.servers...)
+			s.runAtRate(1, outageTime)
+			s.removeRule(outage)
+			s.firewalls = nil
+			s.expectAtMost("the dial count after the outage", s.runAtRate(1, 10*time.Second).dialCount, 0)
+		})
+	}
+}
+
+func TestServersThatStartInTurnGetNoHandshake(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		stopped := slices.Clone(s.servers)
+		s.firewalls = []*firewall{{func(p *packet) bool { return slices.Contains(stopped, p.endpoint.server) }}}
+		s.addRule(refuseMessage, func(m message) bool { return slices.Contains(stopped, m.server) })
+		s.runAtRate(1, 11*time.Second)
+		startup := s.measureTraffic(func() {
+			for len(stopped) > 0 {
+				stopped = stopped[1:]
+				s.runAtRate(2, 500*time.Millisecond)
+			}
+			s.runAtRate(1, 10*time.Second)
+		})
+		s.expectAtMost("the dial count after the first start", startup.dialCount, 0)
+	})
+}
+
+func TestFirewallThatFollowsAnOutageIsStillFound(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.blockDatagrams(s.servers...)
+		outage := s.disconnectServers(refuseMessage, s.servers...)
+		s.runAtRate(1, 11*time.Second)
+		s.removeRule(outage)
+		s.firewalls = nil
+		s.blockDatagrams(s.servers[2:]...)
+		s.runAtRate(1, 15*time.Second)
+		s.expectAtMost("the read's duration", s.measureRead(), 1)
+	})
+}

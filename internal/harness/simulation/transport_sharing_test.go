@@ -60,3 +60,56 @@ func TestReadBehindAnUploadCrossesAShortQueue(t *testing.T) {
 		}
 	})
 }
+
+// measureDownlinkBacklog returns the p90 of the time in ms for which a packet would wait in the downlink's queue, while
+// readerCount callers repeat reads of 50 KB beside an upload. The upload's TCP acknowledgements wait there too.
+func (s *loadScript) measureDownlinkBacklog(readerCount int) float64 {
+	records, writer := s.records[1:1+readerCount], s.addClient()
+	for _, r := range records {
+		s.measureSeconds(writer.newWrite(r, 50_000))
+	}
+	s.addRule(holdMessage, func(m message) bool { return len(m.request.Value) > wire.MaxSmallValueBytes })
+	s.workstation.newWrite(s.records[0], 1_600_000).start(time.Minute)
+	s.runFor(500 * time.Millisecond)
+	s.workstation.downlink = bottleneck{timePerByte: 400 * time.Nanosecond, queueBytes: 1 << 20}
+	var readRepeatedly func(*record)
+	readRepeatedly = func(r *record) {
+		read := s.workstation.newRead(r, register.ReadOptions{})
+		read.onDone = func() { s.schedule(0, func() { readRepeatedly(r) }) }
+		read.start(operationTimeout)
+	}
+	for _, r := range records {
+		readRepeatedly(r)
+	}
+	s.runFor(2 * time.Second)
+	var backlogs []float64
+	for range 1000 {
+		s.runFor(time.Millisecond)
+		backlogs = append(backlogs, max(s.workstation.downlink.freeAt-s.now, 0).Seconds()*1000)
+	}
+	return computeQuantile(backlogs, 0.9)
+}
+
+func TestReadsBesideAnUploadKeepTheDownlinkQueueShort(t *testing.T) {
+	const copyMilliseconds = 22 // of the value
+	for _, test := range []struct{ readerCount, maxCopyCount int }{{1, 1}, {7, 3}} {
+		runScripts(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 64}, func(s *loadScript) {
+			s.expectAtMost("the downlink's backlog in copies", s.measureDownlinkBacklog(test.readerCount)/copyMilliseconds, float64(test.maxCopyCount))
+		})
+	}
+}
+
+func TestReadOfALargeValueRequestsItOnlyOverAConnection(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.measureSeconds(s.addClient().newWrite(s.records[0], 200_000))
+		s.runFor(operationTimeout)
+		fetchCount := 0
+		s.interceptMessage = func(m message) {
+			if m.reply == nil && m.request.Kind == wire.KindFetch && !m.request.SmallValueOnly {
+				fetchCount++
+			}
+		}
+		s.expectAtMost("the read's time in seconds", s.measureSeconds(s.workstation.newRead(s.records[0], register.ReadOptions{})), 1)
+		s.expectAtMost("the count of Fetches for the value", float64(fetchCount), 1)
+	})
+}

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // slowLinkCase is a value and a link whose queue holds queueTime of traffic.
@@ -54,9 +54,7 @@ func TestWriteOnASlowLinkTakesLittleLongerThanItsCopies(t *testing.T) {
 }
 
 func TestWriteBehindALongQueueTakesLittleLongerThanItsCopies(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-link-1", "the link's time in copies .* expected at most", func(t *testing.T) {
-		checkLinkTimeOfWrites(t, []slowLinkCase{{60_000, 550, 10 * time.Second, false}, {2_000, 128, 3 * time.Second, false}})
-	})
+	checkLinkTimeOfWrites(t, []slowLinkCase{{60_000, 550, 10 * time.Second, false}, {2_000, 128, 3 * time.Second, false}})
 }
 
 func checkLinkTimeOfWrites(t *testing.T, tests []slowLinkCase) {
@@ -72,6 +70,7 @@ func checkLinkTimeOfWrites(t *testing.T, tests []slowLinkCase) {
 }
 
 func TestReadOnASlowLinkDownloadsFewCopies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []slowLinkCase{
 		{64_000, 1000, 300 * time.Millisecond, false},
 		{64_000, 1000, 10 * time.Second, false},

@@ -3,12 +3,12 @@ package simulation
 import (
 	"runtime"
 	"testing"
+
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 func TestReadsWithoutValuesKeepThePromises(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs 300 seeds")
-	}
+	slowtest.SkipIfShort(t)
 	campaign := Campaign{
 		Options:   Options{OmitsValues: true},
 		SeedCount: 300, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 3,

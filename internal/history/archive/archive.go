@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -35,6 +37,7 @@ const (
 type Network interface {
 	Map() *cluster.Map
 	Call(ctx context.Context, server cluster.Server, request *wire.Request) (*wire.Reply, error)
+	Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error)
 }
 
 // Options configure an Archive.
@@ -47,30 +50,38 @@ type Options struct {
 
 // Archive is safe for concurrent use.
 type Archive struct {
-	options  Options
-	network  Network
-	database database
-	fetches  chan confirmation
-	// erasureMutex is held exclusively by an erasure, and shared by the additions of values.
-	erasureMutex sync.RWMutex
+	options   Options
+	network   Network
+	database  database
+	fetches   chan confirmation
+	startedAt time.Time
 
 	mutex      sync.Mutex
 	tally      *tally
 	coverage   *coverage
 	freeBytes  uint64
 	fetchCount map[wire.RecordID]int // queued or running
+	// valueAddedAt has the end of each record's last fetch, until a flush has followed it.
+	valueAddedAt map[wire.RecordID]time.Time
+
+	flushMutex sync.Mutex
+	flushedAt  time.Time // the start of the last successful flush
 }
 
 // Open creates the directory if it does not exist.
 func Open(network Network, options Options) (*Archive, error) {
 	clusterMap := network.Map()
-	db, stored, err := openDatabase(options.Directory, clusterMap.ClusterID, options.Logger)
+	getGeneration := func(record wire.RecordID) uint64 { return network.Map().Recovery.GetGeneration(record) }
+	db, stored, err := openDatabase(options.Directory, clusterMap.ClusterID, getGeneration, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open the archive %s: %w", options.Directory, err)
 	}
+	now := getWallTime()
 	a := &Archive{
-		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
-		tally: newTally(), coverage: newCoverage(stored, clusterMap, getWallTime()), fetchCount: map[wire.RecordID]int{},
+		startedAt: now,
+		options:   options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
+		tally: newTally(), coverage: newCoverage(stored, clusterMap, now),
+		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
 	}
 	if err := a.saveProgress(); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -142,7 +153,7 @@ func (a *Archive) readJournal(ctx context.Context, serverID string) (hasMore boo
 	cursor := a.coverage.sources[serverID].cursor
 	a.mutex.Unlock()
 
-	requestedAt := getWallTime()
+	requestedAt := moment{getWallTime(), clusterMap.Epoch}
 	request := &wire.Request{Kind: wire.KindReadJournal, Map: clusterMap.ID(), Journal: &cursor}
 	reply, err := a.network.Call(ctx, clusterMap.Servers[index], request)
 	if err != nil || reply.Status != wire.StatusOK || reply.Journal == nil {
@@ -159,7 +170,7 @@ func (a *Archive) updateMapLocked() *cluster.Map {
 	return a.coverage.clusterMap
 }
 
-func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt time.Time) {
+func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt moment) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	clusterMap := a.updateMapLocked()
@@ -168,12 +179,16 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 		return
 	}
 	now := getWallTime()
+	if !source.hasBeenRead() { // The entries may precede an erasure from before the archive's first start.
+		a.coverage.recordPage(serverID, page, requestedAt, now)
+		return
+	}
 	var confirmed []confirmation
 	var events []history.Event
 	for index := range page.Entries {
 		entry := &page.Entries[index]
 		if entry.Event != wire.EventRead && entry.Event != wire.EventAnnouncement {
-			facts := a.tally.addReport(clusterMap, report{serverID, *entry})
+			facts := a.tally.addReport(clusterMap, report{serverID, *entry, source.getLastCheckpoint().moment})
 			confirmed = append(confirmed, facts...)
 			events = appendWriteEvent(events, facts, now)
 		} else if a.tally.addAccessReport(clusterMap, serverID, entry) {
@@ -184,7 +199,7 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 		panic(err) // The tally never repeats a fact. A database without a log fails only if it is closed or corrupt.
 	}
 	for _, c := range confirmed {
-		if c.kind == factStored {
+		if a.isFetchDueLocked(c) {
 			a.queueFetchLocked(c)
 		}
 	}
@@ -224,16 +239,38 @@ func (a *Archive) saveProgress() error {
 		a.options.Logger.Error("the archive's disk is almost full, so it stores no further values",
 			"directory", a.options.Directory, "free_bytes", freeBytes)
 	}
-	return errors.Join(err, a.database.Flush())
+	return errors.Join(err, a.flushChangesBefore(time.Now()))
 }
 
-func (a *Archive) expireVersions(ctx context.Context, cutoff time.Time) error {
-	a.mutex.Lock()
-	a.coverage.forgetBefore(cutoff)
-	a.mutex.Unlock()
-	// No flush may save a deletion without the later start of the coverage.
-	if err := a.saveProgress(); err != nil {
+// flushChangesBefore makes the changes durable that precede a time. Concurrent calls share a flush.
+func (a *Archive) flushChangesBefore(changedAt time.Time) error {
+	a.flushMutex.Lock()
+	defer a.flushMutex.Unlock()
+	if a.flushedAt.After(changedAt) {
+		return nil
+	}
+	startedAt := time.Now()
+	if err := a.database.Flush(); err != nil {
 		return err
 	}
-	return errors.Join(a.database.deleteExpiredEvents(cutoff), a.database.deleteExpiredVersions(ctx, cutoff.Add(-resolutionTime)))
+	a.flushedAt = startedAt
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.DeleteFunc(a.valueAddedAt, func(_ wire.RecordID, addedAt time.Time) bool { return addedAt.Before(startedAt) })
+	return nil
+}
+
+// flushValues makes the values durable that the database has of record.
+func (a *Archive) flushValues(record wire.RecordID) error {
+	a.mutex.Lock()
+	addedAt, isUnflushed := a.valueAddedAt[record]
+	if a.fetchCount[record] > 0 {
+		addedAt = time.Now()
+		isUnflushed = true
+	}
+	a.mutex.Unlock()
+	if !isUnflushed {
+		return nil
+	}
+	return a.flushChangesBefore(addedAt)
 }

@@ -36,11 +36,17 @@ type outage struct {
 	Partitions *big.Int  `json:"partitions"` // a bit set, never modified; nil means all
 }
 
-// checkpoint says that the archive has read every entry that a server had at Time.
+// moment is a time on the archive's clock, with the epoch of its map at that time.
+type moment struct {
+	Time  time.Time `json:"time"`
+	Epoch uint64    `json:"epoch"`
+}
+
+// checkpoint says that the archive has read every entry that a server had at a moment.
 type checkpoint struct {
-	Time      time.Time `json:"time"`
-	JournalID uint64    `json:"journal_id"`
-	Offset    uint64    `json:"offset"`
+	moment
+	JournalID uint64 `json:"journal_id"`
+	Offset    uint64 `json:"offset"`
 }
 
 // source is the archive's progress in one server's journal.
@@ -53,7 +59,12 @@ type source struct {
 	inMap       *big.Int // those in the current map
 }
 
-func (s *source) getReadTime() time.Time { return s.checkpoints[len(s.checkpoints)-1].Time }
+func (s *source) getLastCheckpoint() checkpoint { return s.checkpoints[len(s.checkpoints)-1] }
+
+func (s *source) getReadTime() time.Time { return s.getLastCheckpoint().Time }
+
+// hasBeenRead is false until the archive has first reached the end of the server's journal.
+func (s *source) hasBeenRead() bool { return s.getLastCheckpoint().JournalID != 0 }
 
 // storedCoverage is the stored form of coverage. Its JSON keys are frozen.
 type storedCoverage struct {
@@ -131,7 +142,7 @@ func (c *coverage) replaceMap(previousEpoch uint64, clusterMap *cluster.Map, fro
 	for _, server := range clusterMap.Servers {
 		s := c.sources[server.ID]
 		if s == nil {
-			s = &source{checkpoints: []checkpoint{{Time: from}}, partitions: new(big.Int)}
+			s = &source{checkpoints: []checkpoint{{moment: moment{from, previousEpoch}}}, partitions: new(big.Int)}
 			c.sources[server.ID] = s
 		}
 		s.inMap = new(big.Int)
@@ -150,7 +161,7 @@ func joinPartitions(a, b *big.Int) *big.Int {
 }
 
 // recordPage advances the server's cursor over page, which the archive had requested at requestedAt.
-func (c *coverage) recordPage(serverID string, page *wire.JournalPage, requestedAt, now time.Time) {
+func (c *coverage) recordPage(serverID string, page *wire.JournalPage, requestedAt moment, now time.Time) {
 	s := c.sources[serverID]
 	s.hasLoss = s.hasLoss || page.Start != s.cursor
 	s.cursor = page.Start
@@ -169,7 +180,7 @@ func (c *coverage) recordPage(serverID string, page *wire.JournalPage, requested
 		s.checkpoints = s.checkpoints[1:]
 	}
 	if s.checkpoints[0].JournalID == 0 {
-		s.checkpoints[0] = checkpoint{s.checkpoints[0].Time, page.Start.JournalID, 0} // Its outage is stored already.
+		s.checkpoints[0] = checkpoint{s.checkpoints[0].moment, s.cursor.JournalID, s.cursor.Offset} // Its outage is stored already.
 	}
 }
 

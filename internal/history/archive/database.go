@@ -2,13 +2,11 @@ package archive
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,17 +19,20 @@ import (
 
 // This file defines the stored form of an archive. Each key starts with one of these bytes.
 const (
-	stateTable    = 'a' // -> storedState
-	erasureTable  = 'e' // record -> the ETag below which its values are erased
-	factTable     = 'f' // record, ETag, factKind, client ID -> time
-	commitTable   = 't' // time, record, ETag -> nothing
-	valueTable    = 'v' // record, ETag -> envelope
-	activityTable = 'x' // see activity_index.go
+	stateTable       = 'a' // -> storedState
+	erasureTimeTable = 'b' // -> the time of the latest erasure
+	erasureTable     = 'e' // record -> the ETag below which its values are erased, and its generation at that time
+	factTable        = 'f' // record, ETag, factKind, client ID -> time
+	commitTable      = 't' // time, record, ETag -> an epoch that had begun before the Commit
+	valueTable       = 'v' // record, ETag -> envelope
+	activityTable    = 'x' // see activity_index.go
 
-	formatVersion = 1
+	formatVersion = 2
 
 	etagBytes       = 4*8 + 32
 	versionKeyBytes = 1 + len(wire.RecordID{}) + etagBytes
+
+	memTableBytes = 32 << 20
 
 	// maxPageBytes ends a page once its values have this size.
 	maxPageBytes = 1 << 20
@@ -48,6 +49,9 @@ type storedState struct {
 type database struct {
 	*pebble.DB
 	directory string
+	erasures  *erasureState
+	// getGeneration returns the last epoch in which a recovery may have dropped versions of a record.
+	getGeneration func(wire.RecordID) uint64
 }
 
 // pebbleLogger keeps only errors.
@@ -61,14 +65,24 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
 
-func openDatabase(directory, clusterID string, logger *slog.Logger) (database, storedCoverage, error) {
-	options := &pebble.Options{DisableWAL: true, Logger: pebbleLogger{logger}, MemTableSize: 64 << 20}
+func openDatabase(
+	directory, clusterID string, getGeneration func(wire.RecordID) uint64, logger *slog.Logger,
+) (database, storedCoverage, error) {
+	options := &pebble.Options{
+		DisableWAL: true, Logger: pebbleLogger{logger},
+		MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, // Two memtables count as part of the cache.
+	}
+	// Writes far outnumber reads, and neither ciphertext nor hashes compress.
+	options.L0CompactionThreshold = 16
+	options.L0StopWritesThreshold = 48
+	options.Levels[0].BlockSize = 32 << 10
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return database{}, storedCoverage{}, err
 	}
-	d := database{db, directory}
+	d := database{db, directory, &erasureState{records: map[wire.RecordID]bool{}}, getGeneration}
 	state := storedState{FormatVersion: formatVersion, ClusterID: clusterID}
 	encoded, err := d.readKey([]byte{stateTable})
 	if encoded != nil {
@@ -77,6 +91,9 @@ func openDatabase(directory, clusterID string, logger *slog.Logger) (database, s
 	if err == nil && (state.FormatVersion != formatVersion || state.ClusterID != clusterID) {
 		err = fmt.Errorf("it has format %d and belongs to cluster %s, expected format %d and cluster %s",
 			state.FormatVersion, state.ClusterID, formatVersion, clusterID)
+	}
+	if err == nil {
+		err = d.loadErasures()
 	}
 	if err != nil {
 		return database{}, storedCoverage{}, errors.Join(err, db.Close())
@@ -138,10 +155,10 @@ func (d database) addFacts(confirmed []confirmation, now time.Time) error {
 	batch := d.NewBatch()
 	defer batch.Close()
 	for _, c := range confirmed {
-		key := append(append(encodeVersionKey(factTable, c.versionID), byte(c.kind)), c.clientID...)
+		key := append(encodeFactKey(c.versionID, c.kind), c.clientID...)
 		_ = batch.Set(key, binary.BigEndian.AppendUint64(nil, c.unixNano), nil) // Only an indexed batch can fail.
 		if c.kind == factCommitted {
-			_ = batch.Set(appendETag(append(encodeCommitTime(now), c.record[:]...), c.etag), nil, nil)
+			_ = batch.Set(appendETag(append(encodeCommitTime(now), c.record[:]...), c.etag), binary.BigEndian.AppendUint64(nil, c.notBefore.Epoch), nil)
 		}
 	}
 	return batch.Commit(pebble.NoSync)
@@ -151,112 +168,43 @@ func encodeCommitTime(at time.Time) []byte {
 	return binary.BigEndian.AppendUint64([]byte{commitTable}, uint64(at.UnixNano()))
 }
 
-// readErasure returns the ETag below which the values of record are erased, or the zero version.
-func (d database) readErasure(record wire.RecordID) (wire.Version, error) {
-	encoded, err := d.readKey(encodeRecordKey(erasureTable, record))
-	if encoded == nil {
-		return wire.Version{}, err
-	}
-	return decodeETag(encoded), nil
-}
-
-// needsValue reports whether the value of id is neither stored nor erased.
-func (d database) needsValue(id versionID) (bool, error) {
-	erasedBelow, err := d.readErasure(id.record)
-	if err != nil || id.etag.Less(erasedBelow) {
-		return false, err
-	}
-	for _, key := range [][]byte{encodeVersionKey(valueTable, id), encodeErasedFactKey(id)} {
-		if found, err := d.readKey(key); found != nil || err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// addValue must not run concurrently with deleteValues.
-func (d database) addValue(id versionID, stored []byte) error {
-	if isNeeded, err := d.needsValue(id); !isNeeded {
-		return err
-	}
-	return d.Set(encodeVersionKey(valueTable, id), stored, pebble.NoSync)
-}
-
-func encodeErasedFactKey(id versionID) []byte {
-	return append(encodeVersionKey(factTable, id), byte(factErased))
-}
-
 // getRecordRange returns the bounds of a record's keys in table.
 func getRecordRange(table byte, record wire.RecordID) (start, end []byte) {
 	return encodeRecordKey(table, record), append(encodeVersionKey(table, versionID{record, wire.MaxETag}), 0xff)
 }
 
-func (d database) deleteValues(erasure history.Erasure) error {
-	erasedBelow, err := d.readErasure(erasure.Record)
-	if err != nil {
-		return err
-	}
-	keptID := versionID{erasure.Record, erasure.Below}
-	_, factEnd := getRecordRange(factTable, erasure.Record)
-	higher, err := d.NewIter(&pebble.IterOptions{LowerBound: append(encodeVersionKey(factTable, keptID), 0xff), UpperBound: factEnd})
-	if err != nil {
-		return err
-	}
-	for higher.First(); higher.Valid() && err == nil; higher.Next() {
-		id := versionID{erasure.Record, decodeETag(higher.Key()[versionKeyBytes-etagBytes:])}
-		err = d.Set(encodeErasedFactKey(id), []byte{1}, pebble.NoSync)
-	}
-	start, end := getRecordRange(valueTable, erasure.Record)
-	kept := encodeVersionKey(valueTable, keptID)
-	erasedBelow = slices.MaxFunc([]wire.Version{erasedBelow, erasure.Below}, wire.Version.Compare)
-	return errors.Join(err, higher.Close(),
-		d.Set(encodeRecordKey(erasureTable, erasure.Record), appendETag(nil, erasedBelow), pebble.NoSync),
-		d.DeleteRange(start, kept, pebble.NoSync),
-		d.DeleteRange(append(slices.Clip(kept), 0), end, pebble.NoSync))
+func encodeFactKey(id versionID, kind factKind) []byte {
+	return append(encodeVersionKey(factTable, id), byte(kind))
 }
 
-// compactValues makes deleteValues durable, and rewrites the files that have held those values.
-func (d database) compactValues(ctx context.Context, erasures []history.Erasure) error {
-	if err := d.Flush(); err != nil {
+// decodeVersionKey takes a key of factTable or valueTable.
+func decodeVersionKey(key []byte) versionID {
+	return versionID{wire.RecordID(key[1:]), decodeETag(key[versionKeyBytes-etagBytes:])}
+}
+
+func (d database) hasValue(id versionID) (bool, error) {
+	stored, err := d.readKey(encodeVersionKey(valueTable, id))
+	return stored != nil, err
+}
+
+// addValue stores nothing that may be erased data. The version was not sent before notBefore.
+func (d database) addValue(id versionID, notBefore time.Time, stored []byte) error {
+	d.erasures.mutex.RLock()
+	defer d.erasures.mutex.RUnlock()
+	if isExcluded, err := d.isExcludedByErasure(id, notBefore); isExcluded || err != nil {
 		return err
 	}
-	for _, erasure := range erasures {
-		start, end := getRecordRange(valueTable, erasure.Record)
-		if err := d.Compact(ctx, start, end, false); err != nil {
-			return err
-		}
-	}
-	return nil
+	return d.Set(encodeVersionKey(valueTable, id), stored, pebble.NoSync)
 }
 
-// deleteExpiredVersions deletes each version that a Commit before cutoff has replaced.
-func (d database) deleteExpiredVersions(ctx context.Context, cutoff time.Time) error {
-	end := encodeCommitTime(cutoff)
-	return d.deleteKeys([]byte{commitTable}, end, func(key []byte) error {
-		recordAndETag := key[len(end):]
-		record := wire.RecordID(recordAndETag)
-		for _, table := range []byte{valueTable, factTable} {
-			if err := d.deleteKeys(encodeRecordKey(table, record), slices.Concat([]byte{table}, recordAndETag), nil); err != nil {
-				return err
-			}
-		}
-		return ctx.Err()
-	})
-}
-
-// deleteKeys calls beforeDeletion, unless that is nil, for each key. Millions of range deletions would slow every read.
-func (d database) deleteKeys(start, end []byte, beforeDeletion func(key []byte) error) error {
+// deleteKeys deletes each key by itself. Millions of range deletions would slow every read.
+func (d database) deleteKeys(start, end []byte) error {
 	keys, err := d.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return err
 	}
 	for keys.First(); keys.Valid() && err == nil; keys.Next() {
-		if beforeDeletion != nil {
-			err = beforeDeletion(keys.Key())
-		}
-		if err == nil {
-			err = d.Delete(keys.Key(), pebble.NoSync)
-		}
+		err = d.Delete(keys.Key(), pebble.NoSync)
 	}
 	return errors.Join(err, keys.Close())
 }
@@ -277,7 +225,7 @@ func (d database) readPage(query history.Query) (page history.Page, err error) {
 	defer func() { err = errors.Join(err, facts.Close()) }()
 	valueBytes := 0
 	for facts.Last(); facts.Valid(); facts.Prev() {
-		etag := decodeETag(facts.Key()[versionKeyBytes-etagBytes:])
+		etag := decodeVersionKey(facts.Key()).etag
 		if len(page.Entries) == 0 || page.Entries[len(page.Entries)-1].ETag != etag {
 			if page.HasMore = len(page.Entries) >= max(query.Limit, 1) || valueBytes >= maxPageBytes; page.HasMore {
 				break
@@ -296,6 +244,8 @@ func (d database) readPage(query history.Query) (page history.Page, err error) {
 
 func applyFact(entry *history.Entry, kindAndClientID, encodedTime []byte) {
 	switch factKind(kindAndClientID[0]) {
+	case factStored:
+		entry.WasStored = true
 	case factCommitted:
 		entry.IsCommitted = true
 	case factErased:

@@ -27,8 +27,10 @@ func (f *databaseFixture) check(err error) {
 	}
 }
 
+func getFirstGeneration(wire.RecordID) uint64 { return 0 }
+
 func newDatabaseFixture(t *testing.T) *databaseFixture {
-	db, _, err := openDatabase(t.TempDir(), "test", slog.Default())
+	db, _, err := openDatabase(t.TempDir(), "test", getFirstGeneration, slog.Default())
 	f := &databaseFixture{t, db}
 	f.check(err)
 	t.Cleanup(func() { f.check(db.Close()) })
@@ -39,7 +41,7 @@ func newDatabaseFixture(t *testing.T) *databaseFixture {
 func (f *databaseFixture) addVersion(record byte, counter uint64, committedAt time.Time) []byte {
 	id, value := versionID{wire.RecordID{record}, wire.Version{Counter: counter}}, []byte(rand.Text()+rand.Text())
 	f.check(f.addFacts([]confirmation{{versionID: id, fact: fact{kind: factCommitted}}}, committedAt))
-	f.check(f.addValue(id, value))
+	f.check(f.addValue(id, committedAt, value))
 	return value
 }
 
@@ -99,7 +101,7 @@ func TestVersionExpiresOnlyAfterItsReplacement(t *testing.T) {
 	f.addVersion(1, 2, startTime.Add(time.Hour))
 	f.addVersion(1, 3, startTime.Add(3*time.Hour))
 	f.addVersion(2, 1, startTime)
-	f.check(f.deleteExpiredVersions(t.Context(), startTime.Add(2*time.Hour)))
+	f.check(f.deleteExpiredVersions(t.Context(), startTime.Add(2*time.Hour), nil))
 	for record, expected := range map[byte][]uint64{1: {3, 2}, 2: {1}} {
 		if counters, versionCount := f.listValues(record); !slices.Equal(counters, expected) || versionCount != len(expected) {
 			t.Errorf("record %d has %d versions and the values %v, expected %v", record, versionCount, counters, expected)
@@ -109,13 +111,13 @@ func TestVersionExpiresOnlyAfterItsReplacement(t *testing.T) {
 
 func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	db, _, err := openDatabase(directory, "first", slog.Default())
+	db, _, err := openDatabase(directory, "first", getFirstGeneration, slog.Default())
 	f := &databaseFixture{t, db}
 	f.check(err)
 	f.check(db.saveState("first", storedCoverage{}))
 	f.check(db.Flush())
 	f.check(db.Close())
-	if _, _, err := openDatabase(directory, "second", slog.Default()); err == nil || !strings.Contains(err.Error(), "belongs to cluster first") {
+	if _, _, err := openDatabase(directory, "second", getFirstGeneration, slog.Default()); err == nil || !strings.Contains(err.Error(), "belongs to cluster first") {
 		t.Errorf("opening returned %v, expected a refusal", err)
 	}
 }

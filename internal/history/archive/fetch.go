@@ -17,6 +17,12 @@ const (
 	fetchTimeout    = 30 * time.Second
 )
 
+// isFetchDueLocked reports whether c is the fact at which the archive fetches the value of its version.
+func (a *Archive) isFetchDueLocked(c confirmation) bool {
+	// A version that may have been sent before an erasure is stored only with its Commit.
+	return c.kind == factStored || (c.kind == factCommitted && a.database.mayPrecedeErasure(c.notBefore.Time))
+}
+
 // queueFetchLocked drops the value if the queue or the disk is full. The history then shows it as missing.
 func (a *Archive) queueFetchLocked(stored confirmation) {
 	if a.freeBytes < minFreeBytesForValues {
@@ -35,30 +41,35 @@ func (a *Archive) runFetches(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case stored := <-a.fetches:
-			if err := a.archiveValue(ctx, stored); err != nil {
-				a.options.Logger.Error("the archive cannot store a value", "record", stored.record, "error", err)
-			}
-			a.mutex.Lock()
-			a.fetchCount[stored.record]--
-			if a.fetchCount[stored.record] == 0 {
-				delete(a.fetchCount, stored.record)
-			}
-			a.mutex.Unlock()
+			a.completeFetch(ctx, stored)
 		}
 	}
 }
 
+func (a *Archive) completeFetch(ctx context.Context, stored confirmation) {
+	if err := a.archiveValue(ctx, stored); err != nil {
+		a.options.Logger.Error("the archive cannot store a value", "record", stored.record, "error", err)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.valueAddedAt[stored.record] = time.Now()
+	a.fetchCount[stored.record]--
+	if a.fetchCount[stored.record] == 0 {
+		delete(a.fetchCount, stored.record)
+	}
+}
+
 func (a *Archive) archiveValue(ctx context.Context, stored confirmation) error {
-	if isNeeded, err := a.database.needsValue(stored.versionID); !isNeeded {
-		return err
+	if stored.notBefore.Time.Before(a.startedAt) { // A restarted archive reads the latest entries again.
+		if hasValue, err := a.database.hasValue(stored.versionID); hasValue || err != nil {
+			return err
+		}
 	}
 	value := a.fetchValue(ctx, stored)
 	if value == nil {
 		return nil
 	}
-	a.erasureMutex.RLock()
-	defer a.erasureMutex.RUnlock()
-	return a.database.addValue(stored.versionID, value)
+	return a.database.addValue(stored.versionID, stored.notBefore.Time, value)
 }
 
 // fetchValue asks the members that have reported the version, and then the others, until one sends bytes with its digest.

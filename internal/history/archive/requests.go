@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,7 +33,8 @@ func (a *Archive) Query(ctx context.Context, callerID string, query history.Quer
 	page, err := a.database.readPage(query)
 	page.Covered = covered
 	page.IsCurrent = endsAfter(covered, calledAt)
-	return page, err
+	// After a crash, the journals supply the facts again, but the servers may no longer have the values.
+	return page, errors.Join(err, a.flushValues(query.Record))
 }
 
 // waitForRecord returns the record's covered periods once those reach calledAt and no value is due, or maxQueryDelay after calledAt.
@@ -55,15 +57,40 @@ func (a *Archive) waitForRecord(ctx context.Context, record wire.RecordID, calle
 func (a *Archive) Erase(ctx context.Context, erasures []history.Erasure) error {
 	calledAt := getWallTime()
 	for _, erasure := range erasures {
-		a.waitForRecord(ctx, erasure.Record, calledAt)
-		a.erasureMutex.Lock()
-		err := a.database.deleteValues(erasure)
-		a.erasureMutex.Unlock()
+		commit, err := a.database.readKey(encodeFactKey(versionID{erasure.Record, erasure.Below}, factCommitted))
 		if err != nil {
+			return err
+		}
+		if commit == nil { // After the wait, the history shows the latest versions as erased, and not as missing.
+			a.waitForRecord(ctx, erasure.Record, calledAt)
+		}
+	}
+	return a.eraseValues(ctx, erasures)
+}
+
+func (a *Archive) eraseValues(ctx context.Context, erasures []history.Erasure) error {
+	if err := a.database.beginErasure(getWallTime()); err != nil {
+		return err
+	}
+	for _, erasure := range erasures {
+		if err := a.database.deleteValues(erasure); err != nil {
 			return err
 		}
 	}
 	return a.database.compactValues(ctx, erasures)
+}
+
+// ScanValues returns one value of each record, from which the administrator can tell its key.
+func (a *Archive) ScanValues(ctx context.Context, query history.ScanQuery) (history.ScanPage, error) {
+	if query.BeginsErasure {
+		// The waits let the scan find a write that has just failed, so that the erasure also excludes it on the servers.
+		a.waitForSubjects(ctx, []history.Subject{{Index: history.WritesByClient}})
+		clock.Sleep(ctx, pollInterval)
+		if err := a.database.beginErasure(getWallTime()); err != nil {
+			return history.ScanPage{}, err
+		}
+	}
+	return a.database.scanValues(query)
 }
 
 // ListActivity answers once the archive can have read the entries that precede the call.
@@ -71,13 +98,7 @@ func (a *Archive) ListActivity(ctx context.Context, query history.ActivityQuery)
 	var covered []history.Interval
 	var isCurrent bool
 	if query.Cursor == nil {
-		calledAt := getWallTime()
-		waitCtx, cancel := context.WithTimeout(ctx, maxQueryDelay)
-		defer cancel()
-		for !isCurrent && clock.Sleep(waitCtx, pollInterval) {
-			covered = a.listPeriodsCoveredFor(query.Subjects)
-			isCurrent = endsAfter(covered, calledAt)
-		}
+		covered, isCurrent = a.waitForSubjects(ctx, query.Subjects)
 	}
 	a.mutex.Lock()
 	firstDay := slices.MaxFunc([]time.Time{a.coverage.since, query.Since}, time.Time.Compare)
@@ -86,6 +107,18 @@ func (a *Archive) ListActivity(ctx context.Context, query history.ActivityQuery)
 	activity.Covered = covered
 	activity.IsCurrent = isCurrent
 	return activity, err
+}
+
+// waitForSubjects returns the periods that are covered for subjects once those reach the call, or after maxQueryDelay.
+func (a *Archive) waitForSubjects(ctx context.Context, subjects []history.Subject) (covered []history.Interval, isCurrent bool) {
+	calledAt := getWallTime()
+	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay)
+	defer cancel()
+	for !isCurrent && clock.Sleep(ctx, pollInterval) {
+		covered = a.listPeriodsCoveredFor(subjects)
+		isCurrent = endsAfter(covered, calledAt)
+	}
+	return covered, isCurrent
 }
 
 func endsAfter(periods []history.Interval, at time.Time) bool {

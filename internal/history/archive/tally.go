@@ -2,9 +2,11 @@ package archive
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -42,6 +44,8 @@ const (
 type report struct {
 	serverID string
 	wire.JournalEntry
+	// notBefore is a moment at which the server's journal did not have the entry yet.
+	notBefore moment
 }
 
 // supports reports whether r is a vote for f.
@@ -61,71 +65,90 @@ func (r *report) supports(f fact) bool {
 
 // versionVotes has the confirmed facts of one version, and the reports that may confirm further ones.
 type versionVotes struct {
-	facts   []fact // without unixNano
-	reports []report
+	facts     []fact // without unixNano
+	reports   []report
+	notBefore moment // the earliest of all reports
 }
 
-func (v *versionVotes) listOpenFacts(r *report) []fact {
-	candidates := []fact{
-		{kind: factStored}, {kind: factCommitted}, {kind: factReplaced}, {kind: factSender, clientID: r.ClientID}, {kind: factTime},
+// listOpenFacts yields the facts that r supports, and that are not confirmed yet.
+func (v *versionVotes) listOpenFacts(r *report) iter.Seq[fact] {
+	return func(yield func(fact) bool) {
+		for _, f := range [...]fact{
+			{kind: factStored}, {kind: factCommitted}, {kind: factReplaced}, {kind: factSender, clientID: r.ClientID}, {kind: factTime},
+		} {
+			if r.supports(f) && !slices.Contains(v.facts, f) && !yield(f) {
+				return
+			}
+		}
 	}
-	return slices.DeleteFunc(candidates, func(f fact) bool { return !r.supports(f) || slices.Contains(v.facts, f) })
+}
+
+func (v *versionVotes) hasOpenFact(r *report) bool {
+	for range v.listOpenFacts(r) {
+		return true
+	}
+	return false
 }
 
 // confirmation is a fact that has just got enough votes.
 type confirmation struct {
 	versionID
 	fact
-	reports []report // one of each supporting member
+	reports   []report // one of each supporting member
+	notBefore moment   // see versionVotes
 }
 
 // tally keeps each version's votes until the second call of expireVotes.
 type tally struct {
 	current, previous map[versionID]*versionVotes
-	// These have the IDs of the servers that have reported an access, or nil once it is confirmed.
-	currentAccesses, previousAccesses map[access][]string
-	openReportCounts                  map[string]int // by server ID
+	accesses          accessTally
+	openReportCounts  map[string]int // by server ID
 }
 
 func newTally() *tally {
-	return &tally{current: map[versionID]*versionVotes{}, currentAccesses: map[access][]string{}, openReportCounts: map[string]int{}}
+	return &tally{current: map[versionID]*versionVotes{}, accesses: newAccessTally(), openReportCounts: map[string]int{}}
 }
 
 // isMember decides whose reports count. Any number of the servers outside the record's group may lie.
 func isMember(clusterMap *cluster.Map, record wire.RecordID, serverID string) bool {
-	group := clusterMap.GetGroup(clusterMap.GetPartition(record))
-	return slices.ContainsFunc(group, func(index uint16) bool { return clusterMap.Servers[index].ID == serverID })
+	index, isListed := clusterMap.FindServer(serverID)
+	return isListed && slices.Contains(clusterMap.GetGroup(clusterMap.GetPartition(record)), uint16(index))
 }
 
 func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confirmation) {
-	if !isMember(clusterMap, r.Record, r.serverID) {
-		return nil
-	}
 	id := versionID{r.Record, r.Version.ETag()}
-	votes := cmp.Or(t.current[id], t.previous[id], &versionVotes{})
-	openFacts := votes.listOpenFacts(&r)
-	if len(openFacts) == 0 || isRedundant(votes.reports, &r) {
+	votes, isCurrent := t.current[id]
+	if !isCurrent {
+		votes = cmp.Or(t.previous[id], &versionVotes{})
+	}
+	if !votes.hasOpenFact(&r) || isRedundant(votes.reports, &r) || !isMember(clusterMap, r.Record, r.serverID) {
 		return nil
 	}
-	// Each new report renews the votes, so that a liar's early one cannot make the correct ones expire early.
-	delete(t.previous, id)
-	t.current[id] = votes
+	if !isCurrent { // Each new report renews the votes, so that a liar's early one cannot make the correct ones expire early.
+		delete(t.previous, id)
+		t.current[id] = votes
+	}
+	if votes.reports == nil {
+		votes.reports = make([]report, 0, 2*clusterMap.Faults+1)
+	}
+	if len(votes.facts)+len(votes.reports) == 0 || r.notBefore.Time.Before(votes.notBefore.Time) {
+		votes.notBefore = r.notBefore
+	}
 	votes.reports = append(votes.reports, r)
 	t.openReportCounts[r.serverID]++
-	for _, f := range openFacts {
-		supporters := selectSupporters(clusterMap, votes.reports, f)
+	for f := range votes.listOpenFacts(&r) {
 		requiredCount := clusterMap.Faults + 1
 		if f.kind == factTime {
 			requiredCount += clusterMap.Faults // The median then lies between two correct clocks.
 		}
-		if len(supporters) >= requiredCount {
+		if supporters := selectSupporters(clusterMap, votes.reports, f, requiredCount); supporters != nil {
 			votes.facts = append(votes.facts, f)
 			f.unixNano = computeMedianTime(supporters)
-			confirmed = append(confirmed, confirmation{id, f, supporters})
+			confirmed = append(confirmed, confirmation{id, f, supporters, votes.notBefore})
 		}
 	}
 	if len(confirmed) > 0 {
-		t.dropReports(votes, func(r report) bool { return len(votes.listOpenFacts(&r)) == 0 })
+		t.dropReports(votes, func(r *report) bool { return !votes.hasOpenFact(r) })
 	}
 	return confirmed
 }
@@ -147,12 +170,22 @@ func isRedundant(reports []report, r *report) bool {
 	return false
 }
 
-func selectSupporters(clusterMap *cluster.Map, reports []report, f fact) (supporters []report) {
-	for _, r := range reports {
-		isCounted := slices.ContainsFunc(supporters, func(other report) bool { return other.serverID == r.serverID })
-		if !isCounted && r.supports(f) && isMember(clusterMap, r.Record, r.serverID) {
-			supporters = append(supporters, r)
+// selectSupporters returns one report for f of each member, or nil if there are fewer than requiredCount.
+func selectSupporters(clusterMap *cluster.Map, reports []report, f fact, requiredCount int) []report {
+	selected := make([]*report, 0, quorum.MaxGroupSize)
+	for index := range reports {
+		r := &reports[index]
+		isSameServer := func(other *report) bool { return other.serverID == r.serverID }
+		if r.supports(f) && !slices.ContainsFunc(selected, isSameServer) && isMember(clusterMap, r.Record, r.serverID) {
+			selected = append(selected, r)
 		}
+	}
+	if len(selected) < requiredCount {
+		return nil
+	}
+	supporters := make([]report, len(selected))
+	for index, r := range selected {
+		supporters[index] = *r
 	}
 	return supporters
 }
@@ -166,25 +199,27 @@ func computeMedianTime(reports []report) uint64 {
 	return times[len(times)/2]
 }
 
-func (t *tally) dropReports(votes *versionVotes, isDropped func(report) bool) {
-	var kept []report
-	for _, r := range votes.reports {
-		if isDropped(r) {
+func (t *tally) dropReports(votes *versionVotes, isDropped func(*report) bool) {
+	kept := votes.reports[:0]
+	for index := range votes.reports {
+		if r := &votes.reports[index]; isDropped(r) {
 			t.openReportCounts[r.serverID]--
 		} else {
-			kept = append(kept, r)
+			kept = append(kept, *r)
 		}
 	}
-	votes.reports = kept
+	if votes.reports = kept; len(kept) == 0 {
+		votes.reports = nil
+	}
 }
 
 func (t *tally) expireVotes() {
 	for _, votes := range t.previous {
-		t.dropReports(votes, func(report) bool { return true })
+		t.dropReports(votes, func(*report) bool { return true })
 	}
 	t.expireAccesses()
 	t.previous = t.current
-	t.current = map[versionID]*versionVotes{}
+	t.current = make(map[versionID]*versionVotes, len(t.previous))
 }
 
 func (t *tally) hasRoomFor(serverID string) bool {

@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 var startTime = time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)
@@ -38,12 +39,12 @@ func TestServersOutsideTheGroupConfirmNothing(t *testing.T) {
 			continue
 		}
 		for _, entry.Version.RecordBallot.Round = range []uint64{1, 2, 3} {
-			if confirmed := votes.addReport(clusterMap, report{server.ID, entry}); len(confirmed) > 0 {
+			if confirmed := votes.addReport(clusterMap, report{serverID: server.ID, JournalEntry: entry}); len(confirmed) > 0 {
 				t.Fatalf("%s confirmed %+v with only %d members", server.ID, confirmed[0].fact, clusterMap.Faults)
 			}
 		}
 	}
-	if confirmed := votes.addReport(clusterMap, report{clusterMap.Servers[group[2]].ID, entry}); len(confirmed) != 2 {
+	if confirmed := votes.addReport(clusterMap, report{serverID: clusterMap.Servers[group[2]].ID, JournalEntry: entry}); len(confirmed) != 2 {
 		t.Errorf("a third member confirmed %d facts, expected the version and its sender", len(confirmed))
 	}
 }
@@ -53,7 +54,7 @@ func TestLiarsCannotMoveTheTime(t *testing.T) {
 	var times []uint64
 	for index, unixNano := range []uint64{1, 2, 1000, 1001, 1002, 1003} {
 		entry := wire.JournalEntry{Event: wire.EventOriginal, ClientID: "ward", UnixNano: unixNano, Version: wire.Version{Counter: 1}}
-		for _, confirmed := range votes.addReport(clusterMap, report{clusterMap.Servers[index].ID, entry}) {
+		for _, confirmed := range votes.addReport(clusterMap, report{serverID: clusterMap.Servers[index].ID, JournalEntry: entry}) {
 			if confirmed.kind == factTime {
 				times = append(times, confirmed.unixNano)
 			}
@@ -164,14 +165,15 @@ func (m *model) readJournal(serverID string, server *modelServer) {
 	}
 	page.Entries = server.entries[page.Start.Offset:]
 	for _, entry := range page.Entries {
-		for _, confirmed := range m.tally.addReport(m.clusterMap, report{serverID, entry}) {
+		for _, confirmed := range m.tally.addReport(m.clusterMap, report{serverID: serverID, JournalEntry: entry}) {
 			m.factOrder = append(m.factOrder, confirmed.etag)
 		}
 	}
-	m.coverage.recordPage(serverID, page, m.now, m.now)
+	m.coverage.recordPage(serverID, page, moment{Time: m.now}, m.now)
 }
 
 func TestEveryAcknowledgedWriteIsConfirmedOrInAGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	clusterMap := newTestMap(t, 10)
 	var coveredCount, escapedCount int
 	for seed := range uint64(100) {
@@ -222,5 +224,40 @@ func TestOutagesOfOneServerAreBoundedAndNeverShrink(t *testing.T) {
 		if !slices.ContainsFunc(c.outages["s00"], containsStart) || len(c.outages["s00"]) > maxOutageCount {
 			t.Fatalf("the %d outages lack the one at %v", len(c.outages["s00"]), start)
 		}
+	}
+}
+
+func TestReadIsConfirmedOnceByMoreThanTheLiars(t *testing.T) {
+	clusterMap, votes := newTestMap(t, 20), newTally()
+	read := wire.JournalEntry{Event: wire.EventRead, ClientID: "ward"}
+	group := clusterMap.GetGroup(clusterMap.GetPartition(read.Record))
+	addReport := func(index uint16, entry wire.JournalEntry, expected bool) {
+		t.Helper()
+		if isConfirmed := votes.addAccessReport(clusterMap, clusterMap.Servers[index].ID, &entry); isConfirmed != expected {
+			t.Fatalf("the report %+v of server %d returned %t, expected %t", entry, index, isConfirmed, expected)
+		}
+	}
+	for index := range uint16(len(clusterMap.Servers)) {
+		if slices.Index(group, index) < clusterMap.Faults {
+			addReport(index, read, false)
+			addReport(index, read, false)
+		}
+	}
+	addReport(group[2], wire.JournalEntry{Event: wire.EventRead, ClientID: "other"}, false)
+	addReport(group[2], wire.JournalEntry{Event: wire.EventAnnouncement, ClientID: "ward"}, false)
+	votes.expireVotes()
+	addReport(group[2], read, true)
+	for _, index := range group {
+		addReport(index, read, false)
+	}
+	votes.expireVotes()
+	votes.expireVotes()
+	for serverID, count := range votes.openReportCounts {
+		if count != 0 {
+			t.Errorf("%s has %d open reports after all have expired", serverID, count)
+		}
+	}
+	for position, index := range group {
+		addReport(index, read, position == clusterMap.Faults)
 	}
 }

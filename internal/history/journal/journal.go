@@ -4,6 +4,7 @@ package journal
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +14,13 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// Capacity is the number of entries that a Journal keeps. A read has one, and a write about three.
-const Capacity = 1 << 19
+const (
+	// Capacity is the number of entries that a Journal keeps. A read has one, and a write about three.
+	Capacity = 1 << 19
+
+	chunkEntryCount = 1 << 10
+	chunkCount      = Capacity/chunkEntryCount + 1 // One is being filled.
+)
 
 // Responder receives the reply to a request.
 type Responder = interface{ Respond(reply *wire.Reply) }
@@ -26,17 +32,27 @@ type Journal struct {
 
 	mutex sync.Mutex
 	end   wire.JournalCursor
-	// entries is a ring, in which the entry at an offset has the index offset % Capacity.
-	entries []entry
+	// chunks is a ring. The entry at an offset is in the chunk with the index offset / chunkEntryCount % chunkCount.
+	chunks []chunk
 }
 
-// entry is a wire.JournalEntry that is small if it has no version.
+// chunk holds consecutive entries without pointers, so that they cost the garbage collector nothing.
+type chunk struct {
+	entries   []entry
+	clientIDs []byte         // those of entries, concatenated
+	versions  []timedVersion // of those entries that have one
+}
+
 type entry struct {
-	event    wire.JournalEvent
+	record      wire.RecordID
+	clientIDEnd uint32 // in clientIDs
+	versionEnd  uint16 // in versions
+	event       wire.JournalEvent
+}
+
+type timedVersion struct {
+	wire.Version
 	unixNano uint64
-	clientID string
-	record   wire.RecordID
-	version  *wire.Version
 }
 
 // RecordRequest returns the Responder through which the server must answer request. That appends the
@@ -45,58 +61,67 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 	if !j.isRecording.Load() {
 		return responder
 	}
-	added := entry{clientID: sender.ID, record: request.Record}
 	switch {
 	case isRead(request) && sender.Role != pki.RoleRepair:
-		added.event = wire.EventRead
+		j.appendEntry(wire.EventRead, sender.ID, &request.Record, nil)
 	case request.Kind == wire.KindTicket && request.Ticket != nil && len(request.Ticket.Announcement) > 0:
-		added.event = wire.EventAnnouncement
+		j.appendEntry(wire.EventAnnouncement, sender.ID, &request.Record, nil)
 	case request.Kind == wire.KindCommit && !request.Version.ETag().IsZero():
-		added = entry{event: wire.EventCommit, record: request.Record, version: new(request.Version)}
+		j.appendEntry(wire.EventCommit, "", &request.Record, &request.Version)
 	case request.Kind == wire.KindStore && !request.Version.ETag().IsZero():
-		added.version = new(request.Version)
+		store := &storeResponder{next: responder, journal: j, clientID: sender.ID, record: request.Record, version: request.Version}
 		switch {
 		case request.IsReplaced:
-			added.event = wire.EventReplaced
+			store.event = wire.EventReplaced
 		case request.IsOriginal:
-			added.event = wire.EventOriginal
+			store.event = wire.EventOriginal
 		default:
-			added.event = wire.EventCopy
-			added.clientID = ""
+			store.event = wire.EventCopy
+			store.clientID = ""
 		}
-		return &storeResponder{responder, j, added}
-	default:
-		return responder
+		return store
 	}
-	j.appendEntry(added)
 	return responder
 }
 
-// isRead omits the Query of a blind write, whose caller sees no value.
+// isRead omits only the Query of a blind write that asks for no value.
 func isRead(request *wire.Request) bool {
-	return request.Kind.IsLookup() && request.Kind != wire.KindQuery
+	return request.Kind.IsLookup() && (request.Kind != wire.KindQuery || request.ValueChoice != wire.ValueNone)
 }
 
 type storeResponder struct {
-	next    Responder
-	journal *Journal
-	entry   entry
+	next     Responder
+	journal  *Journal
+	event    wire.JournalEvent
+	clientID string
+	record   wire.RecordID
+	version  wire.Version
 }
 
 func (r *storeResponder) Respond(reply *wire.Reply) {
 	if reply.Status == wire.StatusOK {
-		r.journal.appendEntry(r.entry)
+		r.journal.appendEntry(r.event, r.clientID, &r.record, &r.version)
 	}
 	r.next.Respond(reply)
 }
 
-func (j *Journal) appendEntry(added entry) {
-	if added.version != nil {
-		added.unixNano = uint64(time.Now().UnixNano())
-	}
+func (j *Journal) getChunk(offset uint64) *chunk { return &j.chunks[offset/chunkEntryCount%chunkCount] }
+
+// appendEntry takes a nil version for a read or an announcement.
+func (j *Journal) appendEntry(event wire.JournalEvent, clientID string, record *wire.RecordID, version *wire.Version) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.entries[j.end.Offset%Capacity] = added
+	last := j.getChunk(j.end.Offset)
+	if j.end.Offset%chunkEntryCount == 0 {
+		last.entries = slices.Grow(last.entries[:0], chunkEntryCount)
+		last.clientIDs = last.clientIDs[:0]
+		last.versions = last.versions[:0]
+	}
+	last.clientIDs = append(last.clientIDs, clientID...)
+	if version != nil {
+		last.versions = append(last.versions, timedVersion{*version, uint64(time.Now().UnixNano())})
+	}
+	last.entries = append(last.entries, entry{*record, uint32(len(last.clientIDs)), uint16(len(last.versions)), event})
 	j.end.Offset++
 }
 
@@ -104,8 +129,8 @@ func (j *Journal) appendEntry(added entry) {
 func (j *Journal) ReadPage(cursor wire.JournalCursor) *wire.JournalPage {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if j.entries == nil {
-		j.entries = make([]entry, Capacity)
+	if j.chunks == nil {
+		j.chunks = make([]chunk, chunkCount)
 		j.end.JournalID = rand.Uint64() | 1 // An archive's first cursor has the ID 0.
 		j.isRecording.Store(true)
 	}
@@ -115,12 +140,32 @@ func (j *Journal) ReadPage(cursor wire.JournalCursor) *wire.JournalPage {
 	}
 	page := &wire.JournalPage{Start: cursor}
 	page.Entries = make([]wire.JournalEntry, min(j.end.Offset-cursor.Offset, wire.MaxJournalEntryCount))
-	for index := range page.Entries {
-		kept := &j.entries[(cursor.Offset+uint64(index))%Capacity]
-		page.Entries[index] = wire.JournalEntry{Event: kept.event, UnixNano: kept.unixNano, ClientID: kept.clientID, Record: kept.record}
-		if kept.version != nil {
-			page.Entries[index].Version = *kept.version
-		}
+	for count := 0; count < len(page.Entries); {
+		offset := cursor.Offset + uint64(count)
+		count += j.getChunk(offset).copyEntries(page.Entries[count:], int(offset%chunkEntryCount))
 	}
 	return page
+}
+
+// copyEntries returns the number of entries from firstIndex on that it has copied to output.
+func (c *chunk) copyEntries(output []wire.JournalEntry, firstIndex int) int {
+	count := min(len(output), len(c.entries)-firstIndex)
+	var previous entry
+	if firstIndex > 0 {
+		previous = c.entries[firstIndex-1]
+	}
+	firstByte := previous.clientIDEnd
+	clientIDs := string(c.clientIDs[firstByte:c.entries[firstIndex+count-1].clientIDEnd])
+	for index, next := range c.entries[firstIndex : firstIndex+count] {
+		copied := &output[index]
+		copied.Event = next.event
+		copied.Record = next.record
+		copied.ClientID = clientIDs[previous.clientIDEnd-firstByte : next.clientIDEnd-firstByte]
+		if next.versionEnd > previous.versionEnd {
+			copied.Version = c.versions[previous.versionEnd].Version
+			copied.UnixNano = c.versions[previous.versionEnd].unixNano
+		}
+		previous = next
+	}
+	return count
 }

@@ -58,6 +58,7 @@ var permittedSenders = [256]senders{
 	wire.KindInstall:   operators,
 	wire.KindAdvance:   operators,
 	wire.KindSetFloor:  operators,
+	wire.KindReinstate: repairAgent,
 	wire.KindHeartbeat: operators,
 
 	wire.KindMarkStaleDisk:     operators,

@@ -2,7 +2,6 @@ package proposer
 
 import (
 	"cmp"
-	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -55,12 +54,6 @@ func (c *call) canDeliverEarly() bool {
 	isReplaceable := !c.request.needsBaseValue() && (c.request.isPlain() || c.announcement != nil)
 	isSmall := c.request.StoredBytes <= wire.MaxPendingValueBytes
 	return isReplaceable && isSmall && c.request.Guard == nil && c.open == nil && c.delivered == nil
-}
-
-// drawDeliveryDelay spreads the values of a burst, whose writers one Commit wakes together, over the time of two turns.
-func (c *call) drawDeliveryDelay() time.Duration {
-	roundTime := max(c.contention.roundTime, time.Millisecond)
-	return roundTime/2 + time.Duration(c.env.Random()%uint64(3*roundTime/2))
 }
 
 // deliverEarly seals the value for a slot below every write that can replace this one.

@@ -7,7 +7,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file moves the ticket of a call that loses messages behind the other tickets (docs/patches.md, "Lossy links").
+// This file moves the ticket of a call that loses messages behind the other tickets
+// (docs/conditional-writes.md, "Lossy links").
 // The turn of such a call lasts up to several leases, and all other writers wait for it. It affects only speed.
 
 const (

@@ -7,7 +7,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file keeps a call's ticket in the record's queue (docs/patches.md). It affects only speed.
+// This file keeps a call's ticket in the record's queue (docs/conditional-writes.md). It affects only speed.
 
 const (
 	// A writer that crashes delays the queue by its lease, which is leaseRoundCount rounds and at least minLease.

@@ -167,20 +167,22 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 
 // receiveAnswers is answers.Receive. Once q members have told the call to wait, it may deliver its value meanwhile.
 func (c *call) receiveAnswers(p *poll, answers TicketAnswers, timeout time.Duration, handle func(*TicketAnswer) bool) (bool, error) {
-	for c.canDeliverEarly() && timeout > 0 {
-		delay := min(c.drawDeliveryDelay(), timeout)
-		if isDecided, err := answers.Receive(delay, handle); isDecided || err != nil {
-			return isDecided, err
-		}
-		timeout -= delay
-		if p.countAnswers() < p.thresholds.WriteQuorum {
-			continue
-		}
-		if err := c.deliverEarly(); err != nil {
-			return false, err
-		}
+	if !c.canDeliverEarly() {
+		return answers.Receive(timeout, handle)
 	}
-	return answers.Receive(timeout, handle)
+	startedAt, isDecided := c.env.Now(), false
+	hasEnded, err := answers.Receive(timeout, func(answer *TicketAnswer) bool {
+		isDecided = handle(answer)
+		return isDecided || p.countAnswers() >= p.thresholds.WriteQuorum
+	})
+	if isDecided || !hasEnded || err != nil {
+		return isDecided, err
+	}
+	elapsed := min(max(c.env.Now().Sub(startedAt), 0), timeout) // The wall clock may step.
+	if err := c.deliverEarly(); err != nil {
+		return false, err
+	}
+	return answers.Receive(timeout-elapsed, handle)
 }
 
 // waitInQueue returns any verdict but verdictWaiting, and the result if another writer has decided the request.
@@ -199,8 +201,11 @@ func (c *call) waitInQueue() (*Result, verdict, error) {
 			return nil, reached, err
 		case reached == verdictFinished:
 			c.ticket.state = ticketAbsent // A finished ticket delays nobody, and needs no release.
-			result, err := c.concludeFromTicket(p.findVouchedResult())
-			return result, reached, err
+			targetCounter := c.targetCounter
+			// A plain write that has skipped an earlier one waits for the next writer's version.
+			if result, err := c.concludeFromTicket(p.findVouchedResult()); result != nil || err != nil || c.targetCounter == targetCounter {
+				return result, reached, err
+			}
 		case reached == verdictInvited:
 			if err := c.announcePatch(p.findInvitation().Version); err != nil {
 				return nil, reached, err

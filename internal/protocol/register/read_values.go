@@ -96,6 +96,10 @@ func (r *Read) sendWithValue(member int, value valueRequest) bool {
 		value = noValue
 	}
 	r.request.SmallValueOnly = value == smallValue
+	r.request.ExpectedValueBytes = 0
+	if value == anyValue && r.reported.Len() >= r.thresholds.Vouch {
+		r.request.ExpectedValueBytes = int(r.getStatedValueBytes())
+	}
 	switch value {
 	case noValue:
 		r.request.ValueChoice = wire.ValueNone
@@ -177,6 +181,9 @@ func (r *Read) countAllowedProviders() int {
 		if !request.isAnswered && request.value >= smallValue {
 			providers.Add(request.member)
 		}
+	}
+	if providers != 0 && r.isPostponed(r.startedAt+r.group.Plan.ProviderDelay) {
+		return 0
 	}
 	return r.thresholds.Vouch - providers.Len()
 }

@@ -84,6 +84,8 @@ type Plan struct {
 	// ValueCount of them are asked for the value of their highest version.
 	ValueCount int
 	HedgeDelay time.Duration
+	// ProviderDelay is the time for which a read awaits a small value from one member before it asks others too.
+	ProviderDelay time.Duration
 	// AsksPendingValues asks the other members for the value of their highest pending version, if
 	// they have one. The version that a contended read writes back is nearly always among those.
 	AsksPendingValues bool

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -129,6 +130,7 @@ func (h *diskHistory) listBlockFaults(name string, offset, blockBytes int) map[s
 }
 
 func TestEveryBlockFaultIsDetectedConfinedAndRepaired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	h, caseCount, lostCount := newDiskHistory(t), 0, 0
 	for _, blockBytes := range []int{512, 4096} {

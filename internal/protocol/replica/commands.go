@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -42,7 +41,7 @@ func (r *Replica) markStaleDisk(command *wire.MarkStaleDisk) wire.Status {
 		return wire.StatusStaleBootID
 	}
 	r.bootID.Store(r.options.Random())
-	r.markPartitionsStale()
+	r.markPartitionsStale(command)
 	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
 	if r.saveMetadata(r.Map(), r.Revocations()) != nil || r.recordFailure(r.setDirectoryID(r.bootID.Load())) != nil {
 		return wire.StatusStorageError
@@ -50,12 +49,12 @@ func (r *Replica) markStaleDisk(command *wire.MarkStaleDisk) wire.Status {
 	return wire.StatusOK
 }
 
-func (r *Replica) markPartitionsStale() {
+func (r *Replica) markPartitionsStale(command *wire.MarkStaleDisk) {
 	r.lockPartitions()
 	defer r.unlockPartitions()
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		p.applyEvent(lifecycle.DiskMarkedStale)
+		p.applyEvent(p.selectMarkEvent(command))
 		p.acceptor.LoseTerm()
 		// An agent would take undecided records for a part of an old disk that is still a source.
 		p.undecided, p.unreadableRecords = nil, nil

@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -100,6 +101,7 @@ func (f *fixture) requireRepair(writes []write) {
 }
 
 func TestFlippedBitAtEveryOffsetIsCorrected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFixture(t, newOptions(t))
 	writes := f.writeSegments()
@@ -130,6 +132,7 @@ func TestFlippedBitAtEveryOffsetIsCorrected(t *testing.T) {
 
 // The pairs include both copies of the manifest, and both copies of each header.
 func TestOneFlippedBitInEveryFileAtOnceIsCorrected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f, random := startFixture(t, newOptions(t)), rand.New(rand.NewPCG(1, 2))
 	writes := f.writeSegments()
@@ -175,6 +178,7 @@ func TestTwoFlippedBitsInEachManifestAreNeverAccepted(t *testing.T) {
 func isIndexFile(name string) bool { return strings.HasSuffix(name, ".index") }
 
 func TestTailTornAtEveryOffsetRecovers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	options := newOptions(t)
 	options.SegmentBytes = 1 << 14
 	f, synced, next := startFixture(t, options), newWrite(0, 1), newWrite(0, 3)

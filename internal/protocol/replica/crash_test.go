@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -192,6 +193,7 @@ func (w *workload) verifyVersion(f *fixture, kept write) error {
 }
 
 func TestPowerLossAtEveryFileOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		w := newWorkload(t, seed)
 		random, operationCount := rand.New(rand.NewPCG(seed, 1)), 0
@@ -239,6 +241,7 @@ func runWithFaultAtEveryOperation(t *testing.T, newFault func(w *workload, faili
 }
 
 func TestIOErrorAtEveryFileOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, evictsCache := range []bool{false, true} {
 		runWithFaultAtEveryOperation(t, func(w *workload, failingIndex int) func(int, memfs.Operation) error {
 			w.onFailure = func() {
@@ -257,6 +260,7 @@ func TestIOErrorAtEveryFileOperation(t *testing.T) {
 }
 
 func TestDiskFullAtEveryFileOperation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFaultAtEveryOperation(t, func(w *workload, failingIndex int) func(int, memfs.Operation) error {
 		// The disk stays full for two attempts to reopen.
 		isFull, attemptCount := false, 0

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -37,6 +38,7 @@ func (h *diskHistory) listFileFaults(names ...string) map[string]func(*memfs.FS)
 }
 
 func TestEveryFileCanBeRemovedOrReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	h := newDiskHistory(t)
 	for _, name := range h.listFiles() {
@@ -60,6 +62,7 @@ func TestEveryFileCanBeRemovedOrReplaced(t *testing.T) {
 }
 
 func TestLossOfAnyTwoFilesOrOfAllIsReported(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	h := newDiskHistory(t)
 	names := h.listFiles()

@@ -43,7 +43,6 @@ type indexShard struct {
 	full, free chan []storage.Entry // nil without a worker
 	// Nearly every version is pending for only a few entries, so the partitions share one small map until the end.
 	pendingLists map[wire.RecordID][]pendingVersion
-	prefetchSum  uint32
 }
 
 func (r *Replica) startIndexBuilder() *indexBuilder {
@@ -145,11 +144,9 @@ func (b *indexBuilder) finish() {
 func (b *indexBuilder) applyBatch(shard *indexShard, batch []storage.Entry) {
 	r := b.replica
 	for entries := range slices.Chunk(batch, prefetchCount) {
-		var sum uint32
 		for index := range entries {
-			sum += r.getPartition(entries[index].Record).committed.prefetchSlot(entries[index].Record)
+			r.getPartition(entries[index].Record).committed.prefetchSlot(entries[index].Record)
 		}
-		shard.prefetchSum += sum
 		for index := range entries {
 			entry := &entries[index]
 			previous := shard.pendingLists[entry.Record]

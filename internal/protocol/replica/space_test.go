@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -139,6 +140,7 @@ func TestReplicaServesReadsOnDiskFilledByAnotherProgram(t *testing.T) {
 }
 
 func TestWritesSlowDownBeforeDiskUsagePassesItsBound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const recordCount, valueBytes = 100, 64 << 10
 	const maxDiskBytes = recordCount*(valueBytes+350)*2 + 64<<20
@@ -162,6 +164,7 @@ func TestWritesSlowDownBeforeDiskUsagePassesItsBound(t *testing.T) {
 }
 
 func TestRetainedValuesRaiseTheSizeLimitOnlyUpToItsCap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const valueBytes, maxDiskBytes = 256 << 10, 130 << 20
 	f := startSpaceFixture(t, 0, 1<<30)
@@ -175,4 +178,40 @@ func TestRetainedValuesRaiseTheSizeLimitOnlyUpToItsCap(t *testing.T) {
 	}
 	f.requireWrite(0, valueBytes)
 	f.requireReadable()
+}
+
+func TestSteadyOverwritesOfASmallLogAreNeverRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	// The live data has 64 MiB, and each retention period overwrites as much.
+	const recordCount, valueBytes, writesPerMaintain = 1024, 64 << 10, 20
+	f := startSpaceFixture(t, 0, 1<<30)
+	for count := range 6 * recordCount {
+		record := count
+		if count >= recordCount {
+			record = f.random.IntN(recordCount)
+		}
+		if status := f.tryWrite(pki.RoleClient, record, valueBytes); status != wire.StatusOK {
+			t.Fatalf("the status of Store %d is %v, expected %v", count, status, wire.StatusOK)
+		}
+		if count%writesPerMaintain == 0 {
+			f.now += 100 * time.Millisecond
+			// Compaction gets twice the disk bandwidth of the writes.
+			for step := 0; step == 0 || (step < 2*writesPerMaintain*valueBytes/maxCompactionStepBytes && f.NeedsMaintenance()); step++ {
+				requireNoError(t, f.Maintain(f.now))
+			}
+		}
+	}
+}
+
+func TestWriteBackIsAdmittedAtTheSizeLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const valueBytes = 256 << 10
+	f := startSpaceFixture(t, 0, 1<<30)
+	for status := wire.StatusOK; status == wire.StatusOK; {
+		status = f.tryWrite(pki.RoleClient, 0, valueBytes)
+	}
+	requireEqual(t, "status of a write-back", f.tryWrite(pki.RoleRepair, 0, valueBytes), wire.StatusOK)
+	requireEqual(t, "status of a Store", f.tryWrite(pki.RoleClient, 0, valueBytes), wire.StatusOverloaded)
 }

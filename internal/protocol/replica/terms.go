@@ -10,7 +10,7 @@ import (
 // This file executes the requests by which agents fence the promises that a restart has lost.
 // Package acceptor has the states and their transitions.
 
-// handleTermsRequest executes a ReportTerms, an Advance or a SetFloor.
+// handleTermsRequest executes a ReportTerms, an Advance, a SetFloor or a Reinstate.
 // It holds controlMutex, so the reports belong to the reply's boot ID.
 func (r *Replica) handleTermsRequest(role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
@@ -31,9 +31,12 @@ func (r *Replica) handleTermsRequest(role pki.Role, request *wire.Request, reply
 	case request.Kind == wire.KindSetFloor && request.SetFloor != nil:
 		partitions = listPartitions(request.SetFloor.Terms)
 		status = r.setFloors(request.SetFloor)
+	case request.Kind == wire.KindReinstate && request.Reinstate != nil:
+		partitions = request.Reinstate.Partitions
+		status = r.reinstatePartitions(request.Reinstate)
 	}
 	if status == wire.StatusOK {
-		reply.Terms = r.reportTerms(partitions)
+		reply.Terms = r.reportTerms(partitions, request.AsksTermChanges)
 	}
 	return status
 }
@@ -56,7 +59,7 @@ func (r *Replica) checkMembership(partitions []uint32) wire.Status {
 }
 
 // reportTerms requires controlMutex.
-func (r *Replica) reportTerms(partitions []uint32) *wire.TermsReply {
+func (r *Replica) reportTerms(partitions []uint32, asksTermChanges bool) *wire.TermsReply {
 	reply := &wire.TermsReply{
 		BootID:       r.bootID.Load(),
 		ChangeCount:  r.acceptorTotals.ChangeCount(),
@@ -68,7 +71,10 @@ func (r *Replica) reportTerms(partitions []uint32) *wire.TermsReply {
 		}
 	}
 	for _, index := range partitions {
-		reply.Reports = append(reply.Reports, r.partitions[index].acceptor.Report())
+		p := &r.partitions[index]
+		report := p.acceptor.Report()
+		report.IsUnchanged = asksTermChanges && p.isTermUnchanged()
+		reply.Reports = append(reply.Reports, report)
 	}
 	return reply
 }
@@ -169,6 +175,9 @@ func (r *Replica) loadTerms(stored storedTerms) error {
 	for index, term := range terms {
 		p := &r.partitions[index]
 		p.acceptor.RaiseTerm(term)
+		if r.Map().IsActivated() && r.Map().UsesBallots() {
+			p.openingTerm = p.acceptor.Report().Term
+		}
 		// A directory without ballots has no stored terms. It has had only the first, unless it replaces a lost one.
 		isOriginal := p.lifecycle.IsCompleteIfReadable()
 		if stored.Kept.contains(index) || (!r.Map().UsesBallots() && isOriginal) {

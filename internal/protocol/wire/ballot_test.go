@@ -26,6 +26,7 @@ var (
 		{Kind: KindReportTerms, ReportTerms: &ReportTermsRequest{Partitions: []uint32{1, 2}}},
 		{Kind: KindAdvance, Advance: &AdvanceRequest{Terms: []PartitionTerm{{1, 2}}}},
 		{Kind: KindSetFloor, SetFloor: &SetFloorRequest{BootID: 3, Terms: []PartitionTerm{{1, math.MaxUint64}}}},
+		{Kind: KindReinstate, Reinstate: &ReinstateRequest{BootID: 3, Partitions: []uint32{1, 2}}, AsksTermChanges: true},
 	}
 	ballotReplies = []Reply{
 		{Kind: KindQuery, Counter: 1, Promise: plainVersion.RecordBallot},
@@ -36,13 +37,25 @@ var (
 		{Kind: KindStore, Status: StatusPreempted, Promise: exclusiveBallot},
 		{Kind: KindInstall},
 		{Kind: KindFetch, Committed: editedVersion, Versions: []Version{low, plainVersion}, OnceCommitted: 0b10},
-		{Kind: KindAdvance, Terms: &TermsReply{1, 2, 3, 4, []TermReport{{TermFloored, 6, 5}}}},
+		{Kind: KindAdvance, Terms: &TermsReply{1, 2, 3, 4, []TermReport{{TermFloored, 6, 5, false}}}},
+		{Kind: KindReinstate, Terms: &TermsReply{1, 2, 3, 4, []TermReport{{TermLost, 6, 0, true}, {TermFloored, 6, 5, true}}}},
 	}
 )
 
 func TestRoundTripWithBallots(t *testing.T) {
 	checkRoundTrip(t, ballotRequests, AppendRequest, DecodeRequest)
 	checkRoundTrip(t, ballotReplies, AppendReply, DecodeReply)
+}
+
+// Agents of release 0.5.0 send the command without IsIntact.
+func TestIsIntactOfMarkStaleDiskIsOptional(t *testing.T) {
+	body, _, _ := SplitFrame(AppendRequest(nil, NewCommandRequest(MapID{}, &MarkStaleDisk{BootID: 1, IsIntact: true})))
+	for length, isIntact := range map[int]bool{len(body): true, len(body) - 1: false} {
+		var decoded Request
+		if err := DecodeRequest(body[:length], &decoded); err != nil || *decoded.Command.(*MarkStaleDisk) != (MarkStaleDisk{1, isIntact}) {
+			t.Errorf("%d bytes decode to %+v, %v; expected IsIntact %t", length, decoded.Command, err, isIntact)
+		}
+	}
 }
 
 func TestUnknownOptionalFieldIsRejected(t *testing.T) {

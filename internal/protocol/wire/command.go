@@ -14,7 +14,11 @@ func (k Kind) IsCommand() bool { return k >= KindMarkStaleDisk && k <= KindConfi
 
 // MarkStaleDisk says that the data directory is an old copy. Every partition becomes incomplete and keeps its data,
 // and the directory takes a new ID. It is accepted under any MapID.
-type MarkStaleDisk struct{ BootID uint64 }
+type MarkStaleDisk struct {
+	BootID uint64
+	// IsIntact says that the directory is as it was when another one replaced it. A ReinstateRequest may then undo the mark.
+	IsIntact bool
+}
 
 // ChangeDirectoryID makes a directory with DirectoryID take a new one, and keep its states.
 // It is accepted under any MapID.
@@ -69,6 +73,7 @@ func (c *codec) codeCommand(r *Request) {
 	switch command := command.(type) {
 	case *MarkStaleDisk:
 		c.codeUint64(&command.BootID)
+		c.codeTrailingFlag(&command.IsIntact)
 	case *ChangeDirectoryID:
 		c.codeUint64(&command.DirectoryID)
 	case *AcceptDisk:

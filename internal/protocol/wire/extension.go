@@ -22,6 +22,7 @@ const (
 	fieldAsksListDigest
 	fieldAsksLoad
 	fieldIsRoutine
+	fieldAsksTermChanges
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -59,6 +60,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.AsksListDigest, fieldAsksListDigest)
 	fields.addIf(r.AsksLoad, fieldAsksLoad)
 	fields.addIf(r.IsRoutine, fieldIsRoutine)
+	fields.addIf(r.AsksTermChanges, fieldAsksTermChanges)
 	return fields
 }
 
@@ -128,6 +130,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
 		r.AsksListDigest = fields.contains(fieldAsksListDigest)
 		r.IsRoutine = fields.contains(fieldIsRoutine)
+		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
 		r.IsReplaced = fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())

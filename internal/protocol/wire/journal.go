@@ -61,10 +61,10 @@ func (c *codec) codeJournalPage(page *JournalPage) {
 		entry := &page.Entries[index]
 		codeEnum(c, &entry.Event, EventAnnouncement)
 		c.codeUint64(&entry.UnixNano)
-		clientID := []byte(entry.ClientID)
-		c.codeBytes(&clientID, maxClientIDBytes)
-		if c.isDecoding {
-			entry.ClientID = string(clientID)
+		if byteCount := c.codeCount(len(entry.ClientID), 1, maxClientIDBytes); c.isDecoding {
+			entry.ClientID = string(c.consume(byteCount))
+		} else {
+			c.buffer = append(c.buffer, entry.ClientID...)
 		}
 		c.codeArray(entry.Record[:])
 		c.codeVersion(&entry.Version)

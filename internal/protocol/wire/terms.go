@@ -40,7 +40,14 @@ type SetFloorRequest struct {
 	Terms  []PartitionTerm
 }
 
-// TermsReply answers a ReportTerms, an Advance or a SetFloor with the state after that request.
+// ReinstateRequest undoes a MarkStaleDisk with IsIntact in those of Partitions whose reports still have IsUnchanged.
+// They become recovering, with TermKept. Any BootID but the current one gets StatusStaleBootID.
+type ReinstateRequest struct {
+	BootID     uint64
+	Partitions []uint32
+}
+
+// TermsReply answers a ReportTerms, an Advance, a SetFloor or a Reinstate with the state after that request.
 type TermsReply struct {
 	BootID uint64
 	// ChangeCount rises with each change to any report. A poller needs no reports while it and BootID stay the same.
@@ -55,7 +62,16 @@ type TermReport struct {
 	State TermState
 	Term  uint64 // durable
 	Floor uint64 // the term of the floor, which is at most Term; 0 unless State is TermFloored
+	// IsUnchanged says that the partition is active with a floor, or has lost nothing and still has the term with which
+	// its directory was opened. With TermLost, it may be reinstated. It is false unless the request has AsksTermChanges.
+	IsUnchanged bool
 }
+
+// IsReinstatable reports whether a ReinstateRequest would change the partition.
+func (r TermReport) IsReinstatable() bool { return r.IsUnchanged && r.State == TermLost }
+
+// unchangedFlag is added to the encoded State of a TermReport with IsUnchanged.
+const unchangedFlag = TermFloored + 1
 
 // MaxPromiseCount bounds a server's promises that are above both the floor and the committed version's ballot.
 // A request that needs a further one gets StatusOverloaded. A higher floor frees them.
@@ -71,6 +87,10 @@ func (c *codec) codeTermsRequest(r *Request) {
 		request := getControl(c, &r.SetFloor)
 		c.codeUint64(&request.BootID)
 		c.codePartitionTerms(&request.Terms)
+	case KindReinstate:
+		request := getControl(c, &r.Reinstate)
+		c.codeUint64(&request.BootID)
+		c.codePartitions(&request.Partitions)
 	}
 }
 
@@ -90,7 +110,13 @@ func (c *codec) codeTermsReply(r *TermsReply) {
 	codeLength(c, &r.Reports, 3, maxPartitionCount)
 	for index := range r.Reports {
 		report := &r.Reports[index]
-		codeEnum(c, &report.State, TermFloored)
+		state := report.State
+		if report.IsUnchanged {
+			state += unchangedFlag
+		}
+		if codeEnum(c, &state, unchangedFlag+TermFloored); c.isDecoding {
+			report.State, report.IsUnchanged = state%unchangedFlag, state >= unchangedFlag
+		}
 		c.codeVarint(&report.Term)
 		c.codeVarint(&report.Floor)
 	}

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// The writers of a contended record wait in a queue that each member of its group keeps in memory (docs/patches.md).
+// The writers of a contended record wait in a queue that each member of its group keeps in memory
+// (docs/conditional-writes.md).
 
 // Limits of a Ticket request and its replies, which all fit in datagrams.
 const (

@@ -85,7 +85,9 @@ type watch struct {
 
 	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
 	directoryID   uint64 // likewise
+	openingID     uint64 // likewise
 	hasOldDisk    bool
+	isDiskIntact  bool // see isOpeningIntact
 	isRolledBack  bool // its position has fallen without a restart
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
@@ -193,6 +195,9 @@ func (a *Agent) pollTerms(server cluster.Server) {
 	if a.terms == nil || a.terms.Map() != clusterMap {
 		a.terms = terms.NewKeeper(a.env, a.Caller, clusterMap)
 		a.terms.GetAdvanceDelay = func(partition uint32) time.Duration { return a.roster.GetAdvanceDelay(partition) }
+		if a.options.Positions != nil {
+			a.terms.HasIntactDisk = a.hasIntactDisk
+		}
 	}
 	a.terms.PollServer(server.ID)
 }

@@ -26,6 +26,12 @@ type savedPositions struct {
 	latest, lastComparable wire.DiskPosition
 }
 
+// isAheadOf reports whether the directory that these positions belong to has been opened with a shorter log.
+func (p savedPositions) isAheadOf(reported wire.DiskPosition) bool {
+	wasBehind := reported.BeforeRepair != p.latest.BeforeRepair && reported.BeforeRepair.IsBehind(p.lastComparable.Current)
+	return wasBehind || reported.OpeningID != p.latest.OpeningID && reported.AtOpening.IsBehind(p.latest.Current)
+}
+
 func (a *Agent) getSavedPositions(server cluster.Server) savedPositions {
 	lastComparable := a.options.Positions.GetPosition(server.ID)
 	return savedPositions{cmp.Or(a.options.Positions.GetPosition(formatUnreadableKey(server)), lastComparable), lastComparable}
@@ -50,7 +56,7 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	var command wire.Command
 	switch needsNewID := a.comparePosition(server, watch, saved, reply.Control); {
 	case watch.isRolledBack || a.isSecondOldDisk(server):
-		command = &wire.MarkStaleDisk{BootID: reply.Control.BootID}
+		command = &wire.MarkStaleDisk{BootID: reply.Control.BootID, IsIntact: watch.isDiskIntact}
 	case needsNewID:
 		command = &wire.ChangeDirectoryID{DirectoryID: reply.Control.Position.Current.DirectoryID}
 	default:
@@ -74,11 +80,16 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 	reported, saved := status.Position, positions.latest
 	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
 	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
-	wasBehind := reported.BeforeRepair != saved.BeforeRepair && reported.BeforeRepair.IsBehind(positions.lastComparable.Current)
-	isBehind := wasReplaced || wasBehind || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
+	isBehind := wasReplaced || positions.isAheadOf(reported)
 	mayBeSource := status.Server.RecoveringCount+status.Server.UndecidedCount > 0 || reported.HasUnreadableData
 	// A process that was restored from a memory image is still active, so no catch-up would mask it.
 	hasFallen := reported.OpeningID == saved.OpeningID && (wasReplaced || reported.Current.IsBehind(saved.Current))
+	if reported.OpeningID != watch.openingID {
+		// Copies advance the position of an old disk, so a restart does not make it intact.
+		watch.isDiskIntact = (watch.isDiskIntact || !watch.hasOldDisk) && a.isOpeningIntact(server, reported, positions, wasReplaced)
+		watch.openingID = reported.OpeningID
+	}
+	watch.isDiskIntact = watch.isDiskIntact && !hasFallen
 	keepsDirectoryID := reported.Current.DirectoryID == watch.directoryID
 	watch.isRolledBack, watch.directoryID = hasFallen || watch.isRolledBack && keepsDirectoryID, reported.Current.DirectoryID
 	needsNewID = (isBehind || watch.hasOldDisk && keepsDirectoryID) && !mayBeSource
@@ -92,6 +103,7 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 	if !isOld && !needsNewID && !watch.isRolledBack && (!isOtherDirectory || status.Server.ActiveCount > 0) {
 		if isOtherDirectory {
 			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
+			a.options.Positions.SetPosition(formatPreviousKey(server), saved)
 		}
 		a.savePosition(server, reported, isComparable)
 	}
@@ -100,6 +112,23 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
 	return needsNewID
+}
+
+// isOpeningIntact reports whether the server's directory has all that the agent last saw in it. A replaced directory must also
+// be the one that the saved directory has replaced, and in its first opening since, because an earlier one may have raised its terms.
+func (a *Agent) isOpeningIntact(server cluster.Server, reported wire.DiskPosition, positions savedPositions, wasReplaced bool) bool {
+	if !wasReplaced {
+		return !positions.isAheadOf(reported)
+	}
+	previous := a.options.Positions.GetPosition(formatPreviousKey(server)).Current
+	isFirstOpening := reported.BeforeRepair == reported.AtOpening
+	return reported.AtOpening.DirectoryID == previous.DirectoryID && isFirstOpening && !reported.AtOpening.IsBehind(previous)
+}
+
+// hasIntactDisk implements terms.Keeper.HasIntactDisk.
+func (a *Agent) hasIntactDisk(serverID string, bootID uint64) bool {
+	watch := a.getWatch(serverID)
+	return watch.checkedBootID == bootID && watch.isDiskIntact
 }
 
 func (a *Agent) savePosition(server cluster.Server, position wire.DiskPosition, isComparable bool) {
@@ -115,6 +144,9 @@ func (a *Agent) savePosition(server cluster.Server, position wire.DiskPosition, 
 
 // formatUnreadableKey returns the PositionStore's key for a savedPositions.latest that is not comparable.
 func formatUnreadableKey(server cluster.Server) string { return server.ID + "/unreadable" }
+
+// formatPreviousKey returns the PositionStore's key for the directory that server had last before its current one.
+func formatPreviousKey(server cluster.Server) string { return server.ID + "/previous" }
 
 // formatReplacedKey returns the PositionStore's key for a directory that server has had before its current one.
 func formatReplacedKey(server cluster.Server, position wire.DiskPosition) string {
@@ -149,7 +181,7 @@ func (a *Agent) checkSource(server cluster.Server, reply *wire.Reply) error {
 // reliesOnRestartedDisk reports whether a listing, a summary, a sketch or a term in reply is one that no agent has confirmed.
 func reliesOnRestartedDisk(reply *wire.Reply) bool {
 	if reply.Terms != nil {
-		return slices.ContainsFunc(reply.Terms.Reports, func(report wire.TermReport) bool { return report.State == wire.TermKept })
+		return slices.ContainsFunc(reply.Terms.Reports, func(report wire.TermReport) bool { return report.State == wire.TermKept || report.IsReinstatable() })
 	}
 	isRecovering := func(summary wire.Summary) bool { return summary.State == wire.StateRecovering }
 	return reply.State == wire.StateRecovering || slices.ContainsFunc(reply.Control.Summaries, isRecovering)

@@ -24,6 +24,10 @@ func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
 	eraseValues := func(ctx context.Context, _ string, erasures []history.Erasure) (any, error) {
 		return len(erasures), d.archive.Erase(ctx, erasures)
 	}
+	scanValues := func(ctx context.Context, _ string, query history.ScanQuery) (any, error) {
+		return d.archive.ScanValues(ctx, query)
+	}
+	mux.Handle("POST "+history.ScanPath, newArchiveHandler(d, scanValues, pki.RoleAdmin))
 	mux.Handle("POST "+history.ActivityPath, newArchiveHandler(d, listActivity, pki.RoleAdmin))
 	mux.Handle("POST "+history.QueryPath, newArchiveHandler(d, queryArchive, pki.RoleClient))
 	mux.Handle("POST "+history.ErasurePath, newArchiveHandler(d, eraseValues, pki.RoleAdmin))

@@ -1,4 +1,4 @@
-// Package ownership divides the partitions among repair agents (docs/repair-agents.md). It does no I/O.
+// Package ownership divides the partitions among repair agents (docs/recovery.md). It does no I/O.
 //
 // Ownership only saves work. Any agent may repair any partition at any time, so agents need not agree on it.
 package ownership

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -57,12 +58,18 @@ func NewCaller(env Environment) *Caller { return &Caller{env: env, peers: map[st
 // GetMinRoundTrip returns 0 before the first reply.
 func (c *Caller) GetMinRoundTrip() time.Duration { return c.minRoundTrip }
 
+// GetQueueingDelay returns by how much roundTrip exceeds the shortest one of server.
+func (c *Caller) GetQueueingDelay(server cluster.Server, roundTrip time.Duration) time.Duration {
+	return max(roundTrip-c.getPeer(server.ID).minRoundTrip, 0)
+}
+
 // peer is what a Caller knows about one server's responsiveness.
 type peer struct {
 	outstandingCount int
 	isWaiting        bool // a request was sent after the last reply
 	waitingSince     time.Duration
-	batchSize        int // of the next Summarize request, or 0
+	minRoundTrip     time.Duration // 0 before the first reply
+	batchSize        int           // of the next Summarize request, or 0
 
 	announcedVersion   uint64 // see DownloadRevocations
 	endorsingPartition uint32 // see selectEndorsers
@@ -109,6 +116,9 @@ func (c *Caller) Send(server cluster.Server, request *wire.Request, done func(*w
 	finish := func(reply *wire.Reply, err error) {
 		if err == nil {
 			err = validateReply(request, reply)
+			if reply.Status == wire.StatusForbidden && peer.needsAdmission {
+				err = fmt.Errorf("%w, because too few members of the server's groups have their data and can endorse this agent", err)
+			}
 		}
 		if err == nil && c.CheckReply != nil {
 			err = c.CheckReply(server, reply)
@@ -132,9 +142,9 @@ func (c *Caller) Send(server cluster.Server, request *wire.Request, done func(*w
 		peer.outstandingCount--
 		if err == nil {
 			peer.isWaiting, peer.waitingSince = peer.outstandingCount > 0, c.env.Now()
-			if roundTrip := c.env.Now() - now; c.minRoundTrip == 0 || roundTrip < c.minRoundTrip {
-				c.minRoundTrip = max(roundTrip, 1)
-			}
+			roundTrip := max(c.env.Now()-now, 1)
+			c.minRoundTrip = min(cmp.Or(c.minRoundTrip, roundTrip), roundTrip)
+			peer.minRoundTrip = min(cmp.Or(peer.minRoundTrip, roundTrip), roundTrip)
 		}
 		finish(reply, err)
 	})
@@ -149,7 +159,7 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 		if reply.Kind != request.Kind || reply.Control == nil {
 			return fmt.Errorf("reply has kind %s or no body", reply.Kind)
 		}
-	case wire.KindReportTerms, wire.KindAdvance, wire.KindSetFloor:
+	case wire.KindReportTerms, wire.KindAdvance, wire.KindSetFloor, wire.KindReinstate:
 		return validateTermsReply(request, reply)
 	}
 	if request.Kind == wire.KindSketch && reply.Control.Sketch == nil {

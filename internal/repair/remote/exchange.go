@@ -78,7 +78,31 @@ func (c *Caller) ExchangeMapsWithRequired(servers []cluster.Server, isRequired f
 	return c.runExchanges(servers, isRequired, distribution.NewMapRequest)
 }
 
-func (c *Caller) runExchanges(servers []cluster.Server, isRequired func(id string) bool, newRequest func(*cluster.Store, *wire.Reply) (*wire.Request, bool)) []*wire.Reply {
+// SendNewMap is ExchangeMaps for a map that this host has just signed. It saves the round trip that asks who lacks the map.
+func (c *Caller) SendNewMap(servers []cluster.Server) {
+	c.runExchanges(servers, nil, includeMap(distribution.NewRequest))
+}
+
+// SendMapWithRequired is ExchangeMapsWithRequired, and also delivers the map to the servers for which it does not wait.
+func (c *Caller) SendMapWithRequired(servers []cluster.Server, isRequired func(id string) bool) []*wire.Reply {
+	return c.runExchanges(servers, isRequired, includeMap(distribution.NewMapRequest))
+}
+
+// exchangeBuilder is distribution.NewRequest or distribution.NewMapRequest.
+type exchangeBuilder func(store *cluster.Store, lastReply *wire.Reply) (request *wire.Request, hasUpdates bool)
+
+// includeMap adds the map to the first request of an exchange.
+func includeMap(newRequest exchangeBuilder) exchangeBuilder {
+	return func(store *cluster.Store, lastReply *wire.Reply) (*wire.Request, bool) {
+		request, hasUpdates := newRequest(store, lastReply)
+		if lastReply == nil {
+			request.Control.SignedMap = store.Map().WireForm()
+		}
+		return request, hasUpdates
+	}
+}
+
+func (c *Caller) runExchanges(servers []cluster.Server, isRequired func(id string) bool, newRequest exchangeBuilder) []*wire.Reply {
 	replies := make([]*wire.Reply, len(servers))
 	for round := range 2 {
 		requiredCount := 0 // of the outstanding requests

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -30,11 +31,16 @@ func validateTermsReply(request *wire.Request, reply *wire.Reply) error {
 	case wire.KindSetFloor:
 		terms = request.SetFloor.Terms
 		expectedCount = len(terms)
+	case wire.KindReinstate:
+		expectedCount = len(request.Reinstate.Partitions)
 	default:
 		expectedCount = len(request.ReportTerms.Partitions)
 	}
 	if reply.Terms == nil || len(reply.Terms.Reports) != expectedCount {
 		return fmt.Errorf("reply does not have the expected %d term reports", expectedCount)
+	}
+	if request.Kind == wire.KindReinstate && slices.ContainsFunc(reply.Terms.Reports, wire.TermReport.IsReinstatable) {
+		return errors.New("a partition is still reinstatable after a Reinstate")
 	}
 	for index, sent := range terms {
 		report := reply.Terms.Reports[index]
@@ -48,8 +54,12 @@ func validateTermsReply(request *wire.Request, reply *wire.Reply) error {
 }
 
 // FindPartitionsWithoutFloors reports, for each partition, whether fewer members than a write quorum confirm a floor.
-func (c *Caller) FindPartitionsWithoutFloors(clusterMap *cluster.Map) (lacksFloors []bool) {
+// It asks about none of skipped, and reports false for those.
+func (c *Caller) FindPartitionsWithoutFloors(clusterMap *cluster.Map, skipped ...uint32) (lacksFloors []bool) {
 	lacksFloors = slices.Repeat([]bool{true}, clusterMap.PartitionCount)
+	for _, partition := range skipped {
+		lacksFloors[partition] = false
+	}
 	floorCounts := make([]int, clusterMap.PartitionCount)
 	isOpen := func(partition uint32) bool { return lacksFloors[partition] }
 	c.visitPartitionBatches(clusterMap, clusterMap.Servers, isOpen, func(server cluster.Server, partitions []uint32) error {

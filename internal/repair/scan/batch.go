@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -12,7 +13,7 @@ import (
 	"pickett.example/maskstore/internal/repair/task"
 )
 
-// This file copies stable versions in batches (docs/bulk-copies.md). Its callers decide which versions are stable.
+// This file copies stable versions in batches (docs/recovery.md). Its callers decide which versions are stable.
 
 // Transfer is a stable version of one record, and the servers between which to copy it.
 type Transfer struct {
@@ -77,6 +78,8 @@ type batch struct {
 
 	outstandingCount int
 	hasEnded         bool // the download ignores further replies
+	// queueingDelay is the longest among the requests that need no fsync. A client's request would have waited as long.
+	queueingDelay time.Duration
 }
 
 type verifiedTransfer struct {
@@ -90,7 +93,6 @@ func (b *batch) run(steps BatchSteps) error {
 			return err
 		}
 	}
-	startedAt := b.env.Now()
 	b.download()
 	if len(b.verified) == 0 {
 		return nil
@@ -102,7 +104,7 @@ func (b *batch) run(steps BatchSteps) error {
 	}
 	b.window.addSample(batchSample{
 		recordCount: len(b.verified), payloadBytes: uploadedBytes,
-		downloadDelay: downloadedAt - startedAt - b.GetMinRoundTrip(), uploadDuration: b.env.Now() - downloadedAt,
+		queueingDelay: b.queueingDelay, uploadDuration: b.env.Now() - downloadedAt,
 	})
 	b.CopiedRecordCount += uint64(len(b.verified))
 	for _, copied := range b.verified {
@@ -124,6 +126,7 @@ func (b *batch) upload() (uploadedBytes int, err error) {
 			request := b.newInstallBatch(index)
 			if request != nil {
 				uploadedBytes += request.GetPayloadBytes()
+				b.probeTarget(b.servers[index])
 			}
 			return request
 		},
@@ -134,6 +137,18 @@ func (b *batch) upload() (uploadedBytes int, err error) {
 		},
 	})
 	return uploadedBytes, cmp.Or(err, b.env.Err())
+}
+
+// probeTarget sends an empty batch. It waits behind the earlier uploads like the next one, but not for an fsync.
+func (b *batch) probeTarget(target cluster.Server) {
+	sentAt := b.env.Now()
+	b.Send(target, &wire.Request{Kind: wire.KindInstallBatch, Map: b.clusterMap.ID(), Batch: &wire.Batch{}}, func(*wire.Reply, error) {
+		b.recordRoundTrip(target, b.env.Now()-sentAt)
+	})
+}
+
+func (b *batch) recordRoundTrip(server cluster.Server, roundTrip time.Duration) {
+	b.queueingDelay = max(b.queueingDelay, b.GetQueueingDelay(server, roundTrip))
 }
 
 // newInstallBatch returns nil if servers[target] needs none of the copies.
@@ -179,6 +194,7 @@ func (b *batch) requestPayloads(source cluster.Server, replied task.Signal) {
 		suppliedCount := 0
 		if err == nil && !b.hasEnded {
 			suppliedCount = b.addPayloads(requested, reply.Batch.Payloads)
+			b.recordRoundTrip(source, b.env.Now()-sentAt)
 		}
 		b.sources.finishRequest(source.ID, b.env.Now()-sentAt, float64(suppliedCount)/float64(len(requested)))
 		b.outstandingCount--

@@ -16,8 +16,13 @@ const (
 	targetBatchBytes = wire.MaxBatchBytes / 4
 	// recordOverheadBytes is what a record costs besides its payload, as in a server's limit on unsynced Stores.
 	recordOverheadBytes = 256
-	// maxQueueingDelay keeps the polls that share a link with the batches well within their timeout.
-	maxQueueingDelay = 500 * time.Millisecond
+	// targetQueueingDelay is what a large window may add to the requests of clients that share a link, a CPU or a disk with it.
+	targetQueueingDelay = 10 * time.Millisecond
+	// A window of smallWindowCount records may add twice as much, and a smaller one more. So windows
+	// that share a bottleneck converge to one size, and a queue that others cause starves none.
+	smallWindowCount = 128
+	// maxUploadDelay bounds the queue at the target's disk. It is long because the duration of an fsync varies.
+	maxUploadDelay = 500 * time.Millisecond
 )
 
 // copyWindow limits the records of the batches in flight to one target. Like a congestion window, it
@@ -33,6 +38,7 @@ type copyWindow struct {
 	// idleUploadDuration is that of the last batch that ended under the smallest limit, and so without a queue.
 	// The minimum of all batches would not do, because a target that has the copies already answers without an fsync.
 	idleUploadDuration time.Duration
+	idleQueueingDelay  time.Duration // of the same batch; it is not the window's own
 }
 
 func newCopyWindow(runtime task.Runtime, getMaxBytes func() int) *copyWindow {
@@ -44,7 +50,7 @@ func (c *Copier) InheritWindow(previous *Copier) {
 	own, inherited := c.batches.window, previous.batches.window
 	own.limit = inherited.limit
 	own.payloadBytes = inherited.payloadBytes
-	own.idleUploadDuration = inherited.idleUploadDuration
+	own.idleUploadDuration, own.idleQueueingDelay = inherited.idleUploadDuration, inherited.idleQueueingDelay
 }
 
 func (w *copyWindow) getRecordBytes() int { return w.payloadBytes + recordOverheadBytes }
@@ -79,24 +85,25 @@ func (w *copyWindow) notifyFirstWaiter() {
 
 // batchSample describes a batch that has succeeded.
 type batchSample struct {
-	recordCount, payloadBytes int
-	// downloadDelay is the duration of the download beyond the shortest round trip.
-	downloadDelay, uploadDuration time.Duration
+	recordCount, payloadBytes     int
+	queueingDelay, uploadDuration time.Duration
 }
 
-// addSample raises the limit unless the batch has queued.
+// addSample raises the limit unless the batch has queued, and at most halves it in a round trip.
 func (w *copyWindow) addSample(sample batchSample) {
 	meanBytes := sample.payloadBytes / sample.recordCount
 	w.payloadBytes += (meanBytes - w.payloadBytes) / 8
 	w.payloadBytes = max(w.payloadBytes, meanBytes/2)
 	if w.limit == minWindowCount {
-		w.idleUploadDuration = sample.uploadDuration
+		w.idleUploadDuration, w.idleQueueingDelay = sample.uploadDuration, sample.queueingDelay
 	}
+	addedDelay := sample.queueingDelay - w.idleQueueingDelay
+	allowedDelay := targetQueueingDelay + targetQueueingDelay*smallWindowCount/time.Duration(w.limit)
 	// An upload may also wait for an fsync that began before it.
-	if sample.downloadDelay+sample.uploadDuration <= 2*w.idleUploadDuration+maxQueueingDelay {
+	if addedDelay > allowedDelay || sample.uploadDuration > 2*w.idleUploadDuration+maxUploadDelay {
+		w.limit -= (sample.recordCount + 1) / 2
+	} else if addedDelay <= allowedDelay/2 {
 		w.limit += sample.recordCount
-	} else {
-		w.limit -= sample.recordCount
 	}
 	w.limit = max(minWindowCount, min(w.limit, w.getMaxBytes()/w.getRecordBytes()))
 }

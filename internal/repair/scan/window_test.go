@@ -27,10 +27,10 @@ func TestWindowGrowsOnASlowDiskThatSkipsSomeSyncs(t *testing.T) {
 	}
 }
 
-func TestWindowKeepsTheQueueOfASlowLinkShort(t *testing.T) {
+func TestWindowKeepsTheQueueOfASlowDiskShort(t *testing.T) {
 	const timePerRecord = 2 * time.Millisecond
 	limit := runWindow(1000, func(_, limit int) time.Duration { return time.Duration(limit) * timePerRecord })
-	if delay := time.Duration(limit) * timePerRecord; delay < maxQueueingDelay/2 || delay > 2*maxQueueingDelay {
-		t.Errorf("the limit of %d records queues for %v, expected about %v", limit, delay, maxQueueingDelay)
+	if delay := time.Duration(limit) * timePerRecord; delay < maxUploadDelay/2 || delay > 2*maxUploadDelay {
+		t.Errorf("the limit of %d records queues for %v, expected about %v", limit, delay, maxUploadDelay)
 	}
 }

@@ -17,6 +17,26 @@ func WaitUntil(runtime Runtime, signal Signal, deadline time.Duration, isDone fu
 	}
 }
 
+// Start runs work in a new task. The function that it returns blocks any number of tasks until work has returned or runtime stops.
+func Start(runtime Runtime, work func()) (wait func()) {
+	isDone := false
+	var waiters []Signal
+	runtime.Go(func() {
+		work()
+		isDone = true
+		for _, signal := range waiters {
+			signal.Notify()
+		}
+	})
+	return func() {
+		if !isDone {
+			signal := runtime.NewSignal()
+			waiters = append(waiters, signal)
+			WaitUntil(runtime, signal, NoDeadline, func() bool { return isDone })
+		}
+	}
+}
+
 // RotateRandomly returns a copy of items that starts at a random index,
 // so that uncoordinated agents rarely work on the same item at the same time.
 func RotateRandomly[T any](runtime Runtime, items []T) []T {

@@ -49,6 +49,12 @@ func (r rules) measureProgress(reports []wire.TermReport) (p progress) {
 	return p
 }
 
+// findWitnessedTerm returns the highest term of b+1 members that have kept their terms. It overwrites reports.
+// It is below a complete floor only if voters of that floor's bound have lost their disks since.
+func (r rules) findWitnessedTerm(reports []wire.TermReport) uint64 {
+	return r.measureProgress(slices.DeleteFunc(reports, func(report wire.TermReport) bool { return report.State == wire.TermLost })).vouched
+}
+
 // selectNextTerm returns the term that every member should have next, on the way to target.
 func (p progress) selectNextTerm(target uint64) uint64 {
 	if p.complete == 0 {

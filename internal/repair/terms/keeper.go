@@ -19,6 +19,9 @@ const batchDelay = 10 * time.Millisecond
 type Keeper struct {
 	// GetAdvanceDelay returns how long to leave a necessary advance to other agents. By default that is 0.
 	GetAdvanceDelay func(partition uint32) time.Duration
+	// HasIntactDisk, if set, lets the Keeper reinstate replaced directories. It reports false
+	// unless the disk that the server has under bootID was checked, and lacks nothing that it once had.
+	HasIntactDisk func(serverID string, bootID uint64) bool
 
 	env        remote.Environment
 	caller     *remote.Caller

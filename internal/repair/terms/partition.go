@@ -25,6 +25,7 @@ type partition struct {
 	target        uint64 // the term at which the latest advance ends
 	nextTerm      uint64 // the term to send to each member that has a lower one
 	completeTerm  uint64 // the highest term that a write quorum has reported
+	witnessedTerm uint64 // see findWitnessedTerm
 	nextAdvanceAt time.Duration
 	isDeferred    bool // an advance is necessary, and waits for nextAdvanceAt
 	isQueued      bool // Keeper.changed has the partition
@@ -75,7 +76,9 @@ func (m *member) needsAdvance() bool {
 	return m.reportedBy != 0 && m.report.Term < m.partition.nextTerm
 }
 
-func (m *member) isFloorReady() bool { return m.floor != 0 && m.floor <= m.partition.completeTerm }
+func (m *member) isFloorReady() bool {
+	return m.floor != 0 && m.floor <= min(m.partition.completeTerm, m.partition.witnessedTerm)
+}
 
 // appendReports appends the reports that count and that answer a request after the given one.
 func (p *partition) appendReports(reports []wire.TermReport, after requestNumber) []wire.TermReport {
@@ -116,5 +119,6 @@ func (p *partition) updatePlan(r rules, now, delay time.Duration) (isDeferred bo
 	p.isDeferred = isDeferred
 	p.nextTerm = current.selectNextTerm(p.target)
 	p.completeTerm = current.complete
+	p.witnessedTerm = r.findWitnessedTerm(p.appendReports(buffer[:0], 0))
 	return isDeferred
 }

@@ -60,6 +60,7 @@ func (k *Keeper) startRequest(s *server) {
 		return
 	}
 	request.Map = k.clusterMap.ID()
+	request.AsksTermChanges = k.HasIntactDisk != nil
 	s.state = busy
 	k.latestRequest++
 	number := k.latestRequest
@@ -98,6 +99,7 @@ var steps = [...]step{
 	{(*member).needsReport, newReportRequest},
 	{(*member).needsAdvance, newAdvanceRequest},
 	{(*member).isFloorReady, newFloorRequest},
+	{(*member).needsReinstatement, newReinstateRequest},
 }
 
 // selectRequest returns a request without a map ID, and the members whose partitions it names. A poll names none.
@@ -129,11 +131,15 @@ func (s *server) selectStep() (*wire.Request, []*member) {
 }
 
 func newReportRequest(_ *server, members []*member) *wire.Request {
+	return remote.NewReportTermsRequest(listPartitions(members))
+}
+
+func listPartitions(members []*member) []uint32 {
 	partitions := make([]uint32, len(members))
 	for index, m := range members {
 		partitions[index] = m.partition.index
 	}
-	return remote.NewReportTermsRequest(partitions)
+	return partitions
 }
 
 func newAdvanceRequest(_ *server, members []*member) *wire.Request {
@@ -192,6 +198,7 @@ func (k *Keeper) handlePoll(s *server, reply *wire.TermsReply) {
 
 func (k *Keeper) handleReport(m *member, report wire.TermReport, number requestNumber) {
 	m.report = report
+	m.report.IsUnchanged = report.IsUnchanged && k.HasIntactDisk != nil && k.HasIntactDisk(m.server.ID, m.server.bootID)
 	m.reportedBy = number
 	k.markChanged(m.partition)
 	if m.isUnfenced() {

@@ -5,7 +5,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// StableCopy is a version that a target may get without a read (docs/bulk-copies.md).
+// StableCopy is a version that a target may get without a read (docs/recovery.md).
 type StableCopy struct {
 	// Version is nil if the listings show no such version. It points into one of them.
 	Version *wire.Version

@@ -10,6 +10,8 @@ import (
 const (
 	// A reply that needs over slowReplyTime to arrive shows a slow link.
 	slowReplyTime = 100 * time.Millisecond
+	// maxAnswerGap is twice the time that the largest message needs on the slowest supported link.
+	maxAnswerGap = 2 * time.Second
 	// Each faster sample lowers linkBacklog.timePerByte by at most this fraction, which halves it in about three writes.
 	speedGainDivisor = 32
 )
@@ -43,6 +45,12 @@ func (b *linkBacklog) addTransmission(now time.Duration, byteCount int) backlogE
 
 // getByteCount returns the bytes that were transmitted after the latest message with an answer.
 func (b *linkBacklog) getByteCount() int { return b.sentOffset - b.answeredOffset }
+
+// isQueued reports whether the transmission at sentAt, which ends at offset, waits behind earlier ones that are still being answered.
+// The latest answer counts only for as long as it took, because prompt answers from the first members show no queue.
+func (b *linkBacklog) isQueued(now, sentAt time.Duration, offset int) bool {
+	return b.answeredOffset < offset && now-b.answeredAt < min(b.answeredAt-sentAt, maxAnswerGap)
+}
 
 // recordAnswer takes the offset of a transmission that has reached its server.
 func (b *linkBacklog) recordAnswer(now time.Duration, offset int) {

@@ -1,5 +1,5 @@
 // Package client is the client end of the transport. It gives each server a route, which sends
-// datagrams, and opens a TLS connection only while it needs one. docs/connections.md has the rules.
+// datagrams, and opens a TLS connection only while it needs one. docs/transport.md has the rules.
 //
 // A timeout, a delay or a refusal may reduce a client's work, but never makes a request more expensive.
 // Only an operation sends a request again, through Repeat, and only the dialer opens a connection.

@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
 	transportserver "pickett.example/maskstore/internal/transport/server"
@@ -159,6 +160,7 @@ func TestServerCannotAnswerForAnother(t *testing.T) {
 }
 
 func TestForgedRejectionsCauseFewHandshakes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f, startTime := newDatagramFixture(t, respond), time.Now()
 	f.socket.setFilter(func(data []byte) []byte {
 		if isReply(data) && len(data) < datagram.MaxBytes {
@@ -177,6 +179,7 @@ func TestForgedRejectionsCauseFewHandshakes(t *testing.T) {
 }
 
 func TestDiscardedCookieKeyFailsNoRequest(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newDatagramFixture(t, respond)
 	previous := f.getGrant()
 	if err := rotateKeyring(f.server.keyring, "2"); err != nil {

@@ -12,12 +12,14 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 func TestOnlyLargeValuesUseTLS(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newDatagramFixture(t, respond)
 	for _, valueBytes := range []int{1, 2 << 10, 16 << 10, 64 << 10} {
 		f.requireValue(valueBytes)
@@ -149,6 +151,7 @@ func TestDelayFramePostponesRepetition(t *testing.T) {
 }
 
 func TestBurstBeyondTheWindowMovesToTLS(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newDatagramFixture(t, respond)
 	f.socket.setFilter(dropAll) // No reply frees the window during the burst.
 	const requestCount = maxWindowCount + 100
@@ -185,6 +188,7 @@ func TestFullWindowOfASilentServerRefusesAndOpensNoConnection(t *testing.T) {
 }
 
 func TestBusyRouteUsesTLSUntilItIsIdle(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newDatagramFixture(t, respond)
 	results := make(resultQueue, busyDemand)
 	waitUntil(t, "a request uses TLS", func() bool {
@@ -201,6 +205,7 @@ func TestBusyRouteUsesTLSUntilItIsIdle(t *testing.T) {
 }
 
 func TestBlockedPathFallsBackToTLSAndReturns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, isDropped := range map[string]func([]byte) bool{
 		"all":            func([]byte) bool { return true },
 		"replies":        isReply,

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
@@ -30,6 +31,7 @@ func dropInput(t *testing.T, conn *net.TCPConn) {
 }
 
 func TestDeadConnectionOfTheLargestValueIsReplacedWithinSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	peer, results := newTestPeer(t, startServer(t, transportserver.ListenerOptions{}).address, nil), make(resultQueue, 1)
 	mustExchange(t, peer, newRead(0))

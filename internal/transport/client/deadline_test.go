@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
@@ -80,6 +81,7 @@ func TestWrongClockEstimateCostsOneRequest(t *testing.T) {
 }
 
 func TestFramesThatExpireInAQueueAreNotSent(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{Handler: func(client transportserver.Responder, request *wire.Request) {
 		if respond(client, request); request.Kind == wire.KindQuery {
@@ -118,6 +120,7 @@ func newPacedDialer(pieceBytes int, interval time.Duration) dialFunction {
 }
 
 func TestRequestsBehindLargeRepliesOutliveTheirTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{})
 	peer, results := newTestPeer(t, server.address, newPacedDialer(64<<10, 20*time.Millisecond)), make(resultQueue, 4)

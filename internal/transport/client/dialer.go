@@ -52,6 +52,8 @@ type dialer struct {
 	slowDialTime    time.Duration             // see slowDialMargin
 	nextDepositAt   time.Duration             // see checkReachabilityLocked
 	checkDialedAt   time.Duration             // see dialInOutageLocked
+	seriesStartedAt time.Duration             // see recordCheckLocked
+	startupEndsAt   time.Duration             // see startupTime
 	renewalDialedAt time.Duration             // of the last background dial
 	// isReplacementInterrupted means that the last dial for a rejected cookie ended before the server had seen the client's certificate.
 	isReplacementInterrupted bool
@@ -180,7 +182,7 @@ func (r *route) holdsOnlyLookups() bool {
 func (r *route) dialLocked(now time.Duration, reason dialReason) {
 	switch reason {
 	case dialCheck:
-		r.client.dialer.checkDialedAt = now
+		r.client.recordCheckLocked(now)
 	case dialBackground:
 		r.client.dialer.renewalDialedAt = now
 	}

@@ -51,7 +51,8 @@ type ConnectionHandler interface {
 	// HandleGrant receives the answer to the request for a cookie with which every connection
 	// begins. It shows that the server accepts the client. issued is nil if there is no cookie.
 	HandleGrant(issued *control.Grant, keys datagram.Keys, address netip.AddrPort)
-	// These four are those of rpc.Receiver. HandleUploadProgress may overlap any other call.
+	// These five are those of rpc.Receiver. HandleUploadProgress may overlap any other call.
+	PrefetchCalls(ids []uint64)
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
 	HandleProgress(now time.Duration, partialBytes int)
 	HandleUploadProgress(now time.Duration)

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
@@ -55,6 +56,7 @@ func TestRepeatedReplyIsDeliveredOnce(t *testing.T) {
 }
 
 func TestUnsolicitedPartialFrameClosesTheConnection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{Handler: func(client transportserver.Responder, request *wire.Request) {
 		respond(client, request)
@@ -115,6 +117,7 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 }
 
 func TestOutstandingRequestsAreBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const maxOutstandingCount = 1 << 15
 	// The dial outlasts its timeout, because a loaded machine may need longer than that to queue the requests.
@@ -157,6 +160,7 @@ func startTricklingServer(t *testing.T, pieceBytes int) testServer {
 }
 
 func TestStalledServerTimesOut(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	silent := startServer(t, transportserver.ListenerOptions{Handler: func(transportserver.Responder, *wire.Request) {}})
 	neverAccepts := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -174,6 +178,7 @@ func TestStalledServerTimesOut(t *testing.T) {
 }
 
 func TestLargeValueOutlastsSilenceTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	slowReply := startTricklingServer(t, wire.MaxStoredBytes/70) // 7 s
 	slowStore := startServer(t, transportserver.ListenerOptions{Handler: func(client transportserver.Responder, request *wire.Request) {

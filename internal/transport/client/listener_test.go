@@ -10,11 +10,13 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
 func TestEvictionClosesLongestIdleAndPeerResumesOnDemand(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{MaxConnectionCount: 3})
 	peers := make([]*testPeer, 4)

@@ -141,6 +141,8 @@ func (r *route) expireProbeLocked(now time.Duration) {
 	r.probeDueAt, r.checkedConnection = 0, nil
 	switch {
 	case !r.isUsable.Load():
+	case checked == nil && now < c.dialer.startupEndsAt:
+		r.nextCheckAt = 0
 	case checked == nil:
 		r.requestDialLocked(now, dialCheck)
 	case checked == r.current: // Otherwise the server may have stopped in between.

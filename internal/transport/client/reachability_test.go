@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
 
@@ -56,6 +57,7 @@ func TestMaintenanceFollowsTheHostNameOfASilentServer(t *testing.T) {
 }
 
 func TestRejectedProbesEndWithoutRequests(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newDatagramFixture(t, respond)
 	var sentCount atomic.Int64
 	f.socket.setFilter(func(data []byte) []byte {
@@ -74,6 +76,7 @@ func TestRejectedProbesEndWithoutRequests(t *testing.T) {
 }
 
 func TestRevokedClientRarelyDials(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newDatagramFixture(t, respond)
 	f.isClientRevoked.Store(true)
 	for endsAt := time.Now().Add(5 * time.Second); time.Now().Before(endsAt); {

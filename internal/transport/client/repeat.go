@@ -27,6 +27,10 @@ const (
 	// syncMargin is how long after its probe's reply a Store's acknowledgement may still arrive.
 	syncMargin = 5 * time.Millisecond
 	limitTime  = time.Minute
+	// An idle client proves too few losses to recognize congestion. So a limit lasts only for firstLimitTime,
+	// unless an earlier one has ended within limitMemory. A short queue pays for that with one more discovery.
+	firstLimitTime = 4 * time.Second
+	limitMemory    = 10 * time.Minute
 	// maxRequestOverheadBytes exceeds the frame of any record request without its value.
 	maxRequestOverheadBytes = 1200
 )
@@ -99,10 +103,15 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 		m.moveLocked(now, true)
 		return 0
 	}
-	if isStalled {
+	extraProbeCount := r.extraProbeCount
+	// The probe and the handshake of a check would lengthen the queue in which m waits.
+	if isStalled && !r.client.backlog.isQueued(now, m.repeatAfter, m.backlog.offset) {
 		r.checkReachabilityLocked(now, repetition.HasReplies)
 	}
 	nextAt = now + max(timeout, min((now-m.sentAt[0])/2, rpc.StallTime))
+	if r.extraProbeCount > extraProbeCount { // The probe's answer allows the next repetition, which must not wait for the backoff.
+		nextAt = now + timeout
+	}
 	if dueAt = m.getDepartureTimeLocked() + timeout; !isOvertaken && now < dueAt {
 		return min(nextAt, dueAt)
 	}
@@ -138,11 +147,21 @@ func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLi
 		return false
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {
-		c.limitedUntil.Store(int64(now + limitTime))
-		c.shortenLimitIfCongestedLocked(now)
+		c.startLimitLocked(now)
 	}
 	r.lastLargeLossAt = now
 	return m.getSize() > c.getSizeLimit(now)
+}
+
+// startLimitLocked leaves a limit in force alone, because one discovery has several losses.
+func (c *Client) startLimitLocked(now time.Duration) {
+	switch limitedUntil := time.Duration(c.limitedUntil.Load()); {
+	case limitedUntil == 0 || now-limitedUntil > limitMemory:
+		c.limitedUntil.Store(int64(now + firstLimitTime))
+	case now >= limitedUntil:
+		c.limitedUntil.Store(int64(now + limitTime))
+	}
+	c.shortenLimitIfCongestedLocked(now)
 }
 
 // recordSmallLossLocked ignores a message that may have shared the client's link with large values.

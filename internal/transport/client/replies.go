@@ -74,6 +74,9 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	r, c := m.route, m.route.client
 	m.receivedCount++
 	c.isDirty = c.isDirty || (r.stalledAt != 0 && r.lastReplyAt == 0) // see ExportRoutes
+	if now-c.contactAt > recheckInterval {
+		c.cancelChecksLocked(now)
+	}
 	c.contactAt, r.silentAloneSince = now, 0
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.extraProbeCount, r.isRejected = now, fragment.StoreTime, 0, 0, false
 	if sentAt := m.sentAt[fragment.Transmission]; sentAt-r.lastAnsweredSentAt > maxProbeGap {

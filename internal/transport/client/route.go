@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/datagram"
 )
 
 const (
@@ -187,7 +188,8 @@ func (r *route) canUseDatagramLocked(now time.Duration, request *wire.Request) b
 		byteCount = len(wire.AppendRequest(nil, request))
 	}
 	return r.isUsable.Load() && (request.Kind.IsRecordRequest() || request.Kind == wire.KindExchange) &&
-		byteCount <= r.client.getValueLimit(now) && len(request.Versions) <= wire.MaxFetchCount
+		byteCount <= r.client.getValueLimit(now) && request.ExpectedValueBytes <= datagram.MaxPayloadBytes &&
+		len(request.Versions) <= wire.MaxFetchCount
 }
 
 func (r *route) State() rpc.LinkState {

@@ -196,6 +196,12 @@ func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
 	}
 }
 
+func (t *tlsConnection) PrefetchFrames(frames []byte, messages *tlsconn.Messages) {
+	if ids := wire.PeekIDs(messages.IDs[:0], frames); len(ids) > 1 {
+		t.handler.PrefetchCalls(ids)
+	}
+}
+
 func (t *tlsConnection) HandleFrame(body []byte, messages *tlsconn.Messages) error {
 	if len(body) == 1 && body[0] == control.KindIdle {
 		return tlsconn.ErrIdle

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/tlsconn"
-	"pickett.example/maskstore/internal/transport/udp"
 )
 
 // initialRetransmissionTimeout gives retransmissions 0.25, 0.75, 1.75, 3.75, 7.75 and 15.75 s after the last progress.
@@ -157,28 +155,4 @@ func TestLookupBehindAnUploadIgnoresTheSizeLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.expectBetween("the reply's size limit", r.messages[0].sizeLimit, datagram.MaxPayloadBytes, datagram.MaxPayloadBytes)
-}
-
-func TestIncompleteReplyBehindAnUploadMovesToTLS(t *testing.T) {
-	knownbug.ExpectFailure(t, "transport9-1", "the dial count is 0", func(t *testing.T) {
-		const deliveredCount = 5
-		f := newScriptedFixture(t)
-		r, s := f.client.routes[0], f.servers[0]
-		if err := r.Send(newRead(20_000), rpc.Attempt{ID: 1, Deadline: f.now + time.Minute, IsBehindUpload: true}); err != nil {
-			t.Fatal(err)
-		}
-		s.Flush()
-		received, fragmentCount := s.getLatest(), 0
-		reply := wire.AppendReply(nil, &wire.Reply{Kind: wire.KindRead, ID: 1, ValueVersion: storedVersion, Value: patternValue[:20_000]})
-		envelope := datagram.Envelope{Type: datagram.TypeReply, ID: received.id}
-		new(datagram.Sealer).SealMessage(scriptedCiphers, envelope, datagram.Header{Time: f.now}, reply, func(data []byte) {
-			if fragmentCount++; fragmentCount <= deliveredCount {
-				f.client.HandleDatagram(data, udp.Path{})
-			}
-		})
-		f.runFor(2 * rpc.StallTime)
-		r.Repeat(1, time.Millisecond, rpc.Repetition{Budget: f.retries, StallsAt: f.now, HasReplies: true, IsBehindUpload: true})
-		f.runFor(tickInterval)
-		f.expectBetween("the dial count", s.dialCount, 1, 1)
-	})
 }

@@ -31,8 +31,8 @@ type windowState struct {
 	isBatchLoaded bool
 	limitedUntil  time.Duration
 
-	unloadedRoundTrip time.Duration // a recent maximum over the lookups that were first in their batch
-	firstRoundTrip    time.Duration // of the latest such lookup
+	unloadedRoundTrip time.Duration // a recent maximum over the lookups and Prepares that were first in their batch
+	firstRoundTrip    time.Duration // of the latest such request
 	loadedRoundTrip   time.Duration // of the reply that has last reduced batchLimit
 	sampledAt         time.Duration
 }
@@ -57,7 +57,8 @@ func (m *message) recordRoundTripLocked(now, roundTrip time.Duration) {
 		gain := min(float64(now-r.sampledAt)/float64(unloadedRoundTripFallTime), 1)
 		r.unloadedRoundTrip -= time.Duration(gain * float64(r.unloadedRoundTrip-roundTrip))
 	}
-	if isLookup && m.isFirstOfBatch && m.isWaiting {
+	// A client that only writes may send no lookup. Its Prepares can wait for their turn, so they start no limit.
+	if (isLookup || m.kind == wire.KindPrepare) && m.isFirstOfBatch && m.isWaiting {
 		r.recordFirstRoundTrip(roundTrip, m.isBehindValues)
 	}
 	r.sampledAt = now
@@ -70,7 +71,7 @@ func (m *message) recordRoundTripLocked(now, roundTrip time.Duration) {
 	}
 }
 
-// recordFirstRoundTrip takes a lookup that was first in its batch. If it may have
+// recordFirstRoundTrip takes a lookup or Prepare that was first in its batch. If it may have
 // waited behind values for other servers, it counts only as far as the previous one agrees.
 func (w *windowState) recordFirstRoundTrip(roundTrip time.Duration, isBehindValues bool) {
 	confirmed := roundTrip

@@ -1,6 +1,6 @@
 // Package datagram defines the authenticated datagrams between clients and servers: their format,
 // their keys, and the cookies from which a server recovers those keys. It performs no network I/O.
-// docs/datagrams.md specifies the construction.
+// docs/transport.md specifies the construction.
 package datagram
 
 import (

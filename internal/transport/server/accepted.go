@@ -78,6 +78,10 @@ func (a *acceptedConnection) BeginBatch() {
 	a.lastReadAt.Store(int64(a.batchTime))
 }
 
+func (a *acceptedConnection) PrefetchFrames(frames []byte, messages *tlsconn.Messages) {
+	a.listener.prefetchRecords(wire.PeekRecords(messages.Records[:0], frames))
+}
+
 func (a *acceptedConnection) HandleFrame(body []byte, messages *tlsconn.Messages) error {
 	if a.hasLongQueue.Load() {
 		a.hasLongQueue.Store(false)

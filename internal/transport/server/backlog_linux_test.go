@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
 func TestConnectionThatWaitedInTheBacklogIsRefusedWithoutAHandshake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	netListener := must(net.Listen("tcp", "127.0.0.1:0"))
 	address := netListener.Addr().String()
@@ -28,6 +30,7 @@ func TestConnectionThatWaitedInTheBacklogIsRefusedWithoutAHandshake(t *testing.T
 }
 
 func TestResumedServerStartsFewHandshakes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const connectionCount = 50
 	netListener := must(net.Listen("tcp", "127.0.0.1:0"))

@@ -1,5 +1,5 @@
 // Package server is the server's end of the transport. It accepts requests on TLS connections and in authenticated
-// datagrams (docs/datagrams.md), passes them through one pipeline, and never blocks a Handler on the network.
+// datagrams (docs/transport.md), passes them through one pipeline, and never blocks a Handler on the network.
 package server
 
 import (
@@ -47,6 +47,8 @@ type ListenerOptions struct {
 	MaxReceiverCount int
 	// OnGrant, if set, is called before each grant, so that it can replace a cookie key that must not be used any more.
 	OnGrant func()
+	// PrefetchRecords, if set, may load the state of the records that the next Handler calls will name.
+	PrefetchRecords func([]wire.RecordID)
 	// OnBatchEnd, if set, is called after the Handler calls of one read.
 	OnBatchEnd func()
 	// IsRejected, if set, reports whether a certificate has been revoked or has expired since its handshake.

@@ -102,6 +102,14 @@ func (p *pipeline) warn(message string, attributes ...any) {
 	p.warnings.Do(func() { p.options.Logger.Warn(message, attributes...) })
 }
 
+// prefetchRecords precedes the requests of a batch, which name records.
+func (p *pipeline) prefetchRecords(records []wire.RecordID) {
+	p.Admission.PrefetchRecords(records)
+	if p.options.PrefetchRecords != nil {
+		p.options.PrefetchRecords(records)
+	}
+}
+
 // handleRequest takes request through every stage. It does not retain request.
 func (p *pipeline) handleRequest(c call, request *wire.Request) outcome {
 	if !access.IsAuthorized(c.principal, request) {

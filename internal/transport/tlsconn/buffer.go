@@ -10,6 +10,8 @@ const (
 	readBufferBytes = 64 << 10
 	// maxPooledBytes keeps a few large values from inflating every buffer in the pool.
 	maxPooledBytes = 256 << 10
+	// The state of maxPrefetchCount frames fits in the second-level cache.
+	maxPrefetchCount = 128
 )
 
 // writeBuffer holds outgoing plaintext or ciphertext.
@@ -34,6 +36,8 @@ func putWriteBuffer(buffer *writeBuffer) {
 type Messages struct {
 	Request wire.Request
 	Reply   wire.Reply
+	Records [maxPrefetchCount]wire.RecordID
+	IDs     [maxPrefetchCount]uint64
 }
 
 // readBuffers is the scratch space of one read batch. A connection returns it to the pool before it waits.

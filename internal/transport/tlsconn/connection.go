@@ -36,6 +36,8 @@ type Endpoint interface {
 	// BeginBatch and EndBatch enclose the frames of one read system call.
 	BeginBatch()
 	EndBatch(ciphertextBytes, recordCount int)
+	// PrefetchFrames may load the state that HandleFrame will need for frames, the last of which may be incomplete.
+	PrefetchFrames(frames []byte, messages *Messages)
 	// HandleFrame must not retain body. An error closes the connection.
 	HandleFrame(body []byte, messages *Messages) error
 }

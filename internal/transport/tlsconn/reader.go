@@ -89,9 +89,13 @@ func (c *Conn) decrypt(destination []byte) (totalBytes int, err error) {
 
 // dispatchFrames handles complete frames in place, and copies only a frame that spans reads.
 func (c *Conn) dispatchFrames(plaintext []byte, buffers *readBuffers) error {
-	for len(plaintext) > 0 {
+	for isPrefetched := false; len(plaintext) > 0; {
 		if c.hasFailed.Load() {
 			return rpc.ErrClosed
+		}
+		if !isPrefetched && c.partialFrame == nil {
+			isPrefetched = true
+			c.endpoint.PrefetchFrames(plaintext, &buffers.Messages)
 		}
 		var body []byte
 		var err error

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/prefetch"
 	"pickett.example/maskstore/internal/rpc"
 )
 
@@ -23,6 +24,9 @@ const (
 	maxInlineWriteCount = 3
 	// writeTimeout closes a connection whose other end does not accept one chunk in this time.
 	writeTimeout = 30 * time.Second
+	// A pooled buffer is rarely in this core's cache, so Enqueue prefetches the memory for the next few frames.
+	prefetchedQueueBytes = 256
+	prefetchedFrameCount = 4
 )
 
 // Enqueue queues the frame that appendFrame appends, unless the connection is closing, and returns GetUnsentBytes.
@@ -47,6 +51,8 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 	c.queued.bytes = appendFrame(c.queued.bytes)
 	frameBytes := len(c.queued.bytes) - previousBytes
 	c.queued.frames = append(c.queued.frames, queuedFrame{frameBytes, id, deadline})
+	prefetch.LoadCapacity(c.queued.bytes, prefetchedQueueBytes)
+	prefetch.LoadCapacity(c.queued.frames, prefetchedFrameCount)
 	return c.unsentBytes.Add(int64(frameBytes))
 }
 

@@ -32,6 +32,18 @@ func (p *Provenance) SetIncomplete(source string, isIncomplete bool) {
 	}
 }
 
+// AddIncompleteMarks adds the incomplete marks of other that p lacks, and reports whether there were any.
+func (p *Provenance) AddIncompleteMarks(other Provenance) (isChanged bool) {
+	for _, next := range other.incompleteMarks {
+		if !slices.Contains(p.incompleteMarks, next) {
+			p.incompleteMarks = append(slices.Clip(p.incompleteMarks), next)
+			p.limitMarks()
+			isChanged = true
+		}
+	}
+	return isChanged
+}
+
 // extractIncompleteMarks moves the decoded marks with incompleteSourceHash to p.incompleteMarks.
 func (p *Provenance) extractIncompleteMarks() {
 	p.marks = slices.DeleteFunc(p.marks, func(m mark) bool {

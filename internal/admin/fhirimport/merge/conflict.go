@@ -98,6 +98,12 @@ func (m *merger) listClosedConflicts() (closed []Conflict) {
 
 // getResolution also returns the decision of an interrupted run, whose conflict may have had another reason.
 func (m *merger) getResolution(conflict Conflict) Resolution {
+	// Lists copy a Medication from its own record or from an export, so that record must not keep another version.
+	isOwnRecord := fhir.Name(conflict.Resource).IsMedication() && !m.isPatientList()
+	isVersionConflict := conflict.Reason == ReasonOutOfDate || conflict.Reason == ReasonUnknownHistory
+	if isOwnRecord && isVersionConflict && m.Resolutions[conflict] == KeepStored {
+		return Unresolved
+	}
 	hasAlternatives := len(m.rows[fhir.Name(conflict.Resource)].Unordered) > 0
 	for _, closed := range m.Ledger.Closed {
 		isSame := closed.Resource == conflict.Resource && closed.Digests == conflict.Digests

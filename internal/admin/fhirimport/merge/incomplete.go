@@ -97,6 +97,7 @@ func MarkIncomplete(owner string, isIncomplete bool, version wire.Version, recor
 		m.provenance.SetMark(owner, 0) // an imported list without any mark would count as a legacy one
 	}
 	m.provenance.SetIncomplete(owner, isIncomplete)
+	m.provenance.BackupTime = 0 // as in prepareWrite; otherwise a newer backup would replace the mark
 	return m.provenance.AttachToSuccessor(record, version)
 }
 

@@ -30,6 +30,7 @@ type Change struct {
 	Text             []byte // nil unless State.Presence is Present
 	State            order.SourceState
 	IsUnordered      bool
+	IsDeparture      bool // the resource's patient leaves the chart
 	IsLegacy         bool // see Legacy; State may then be zero
 	isStored         bool // the Ledger has the only copy of Text
 }
@@ -199,6 +200,7 @@ func (m *merger) inspectEntries() {
 	m.adoptLegacyEntries()
 	m.checkFoundEntries()
 	m.checkBlindWrite()
+	m.checkDepartingEntries()
 	m.mayHideDeletions = m.hasUnrecordedImport()
 }
 

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 // testList is a record with the ledgers of its sources.
@@ -114,6 +115,7 @@ func TestEveryCombinationOfBaseListAndSource(t *testing.T) {
 }
 
 func TestInterleavingOfSourcesMakesNoDifference(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var imports [3][3][]Change

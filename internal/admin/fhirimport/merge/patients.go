@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -40,14 +41,54 @@ func (s Statement) resolvePatient(key string) fhir.SourcePatient {
 	return s.State.Patient
 }
 
-// MayBelongTo reports whether the row of the list with key may be about patient. That includes a removed resource,
-// whose entry a restore can bring back.
+// MayBelongTo reports whether the row of the list with key may be about patient. That includes a removed or undone
+// resource, whose entry a resolution can keep and a restore can bring back.
 func (r Row) MayBelongTo(patient fhir.SourcePatient, key string) bool {
-	return slices.ContainsFunc(r.ListStatements(), func(statement Statement) bool {
+	hasOwner := false
+	for _, statement := range r.ListStatements() {
 		owner := statement.resolvePatient(key)
-		mayBeListed := statement.State.Presence >= order.Present || !r.GetBase().IsZero()
-		return owner == patient || (owner == 0 && mayBeListed)
-	})
+		if owner == patient {
+			return true
+		}
+		hasOwner = hasOwner || owner != 0
+	}
+	return !hasOwner
+}
+
+// isReturnedPatient reports whether a restore has brought back the Patient called name after it had left the chart.
+// The merge removes it without an export, because the FHIR API would take the chart's emptied lists for true ones.
+func (m *merger) isReturnedPatient(name fhir.Name) bool {
+	presence := m.rows[name].State.Presence
+	hasLeft := presence == order.Moved || presence == order.NeverSeen
+	return hasLeft && chart.IsPatientKey(m.Key) && m.provenance.BackupTime != 0 && !m.isAheadOfLedger()
+}
+
+// ListUnrecordedNames returns the names of the entries of source in value, a list, that have no row. It omits
+// Medications, which leave a list with their prescriptions.
+func (l Ledger) ListUnrecordedNames(source string, value []byte) (names []fhir.Name) {
+	for _, entry := range cmp.Or(fhir.ParseBundle(value), fhir.NewBundle()).Entries {
+		text, isOwn := strings.CutPrefix(entry.GetSourceURL(), fhir.FormatFullURL(source, ""))
+		name := fhir.Name(text)
+		if _, hasRow := l.Rows[name]; isOwn && !hasRow && name.IsValid() && !name.IsMedication() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// checkDepartingEntries takes the base of each departing resource from the list, whatever a resolution or a restore has
+// made it. So the merge removes an entry that has any version of the source, and reports every other one.
+func (m *merger) checkDepartingEntries() {
+	for name, change := range m.changes {
+		entry := m.getMarkedEntry(name)
+		switch {
+		case !change.IsDeparture || entry == nil || hasVersion(entry, m.bases[name]):
+		case m.provenance.IsImported || hasVersion(entry, m.listOwnVersions(name)...):
+			m.bases[name] = getDigest(entry)
+		case m.bases[name].IsZero():
+			m.bases[name] = unknownBase
+		}
+	}
 }
 
 // ListPatientRows returns what the ledger of the list with key shows about the patients of that chart.
@@ -83,12 +124,9 @@ func (l Ledger) ListPatientRows(key string, hasSharedIDs bool) (rows []identity.
 	return rows
 }
 
-// FindReturningPatient returns the patient whose entry the undo of the step puts back, or 0.
-func (s Step) FindReturningPatient() fhir.SourcePatient {
-	if s.Base.IsZero() || !s.NextBase.IsZero() {
-		return 0
-	}
-	return s.FindPatient()
+// RemovesEntry reports whether the undo of the step puts an entry other than a Medication back.
+func (s Step) RemovesEntry() bool {
+	return !s.Base.IsZero() && s.NextBase.IsZero() && !s.Name.IsMedication()
 }
 
 // FindPatient returns the patient that the step's resource had before the step, or 0.

@@ -103,8 +103,8 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	case entry == nil && base.IsZero() && m.rows[change.Name].Status.isRetracted():
 		resolution = resolve(ReasonBothChanged)
 	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
-		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored
-		if isKept || !isStated {
+		isKept := m.getResolution(m.newConflict(change, stored, ReasonOutOfDate)) == KeepStored && !change.IsDeparture
+		if isKept || !isStated && !m.isReturnedPatient(change.Name) {
 			resolution = resolve(ReasonOutOfDate)
 		} else {
 			m.applyChange(entry, change)

@@ -26,6 +26,9 @@ func (p *Plan) addIncompleteVersion(group *resourceGroup, decision item) error {
 		listed := item{kind: kindDecision, order: order.Unordered, state: decision.state}
 		listed.state.Presence = order.Incomplete
 		listed.state.Export = p.history.Export
+		if slices.Contains(ownKeys, key) {
+			listed.flags = flagIncomplete
+		}
 		switch {
 		case slices.Equal(ownKeys, []string{key}):
 			listed.state.Patient = decision.owner

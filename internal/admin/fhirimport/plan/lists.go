@@ -16,6 +16,10 @@ type List struct {
 	Changes  []merge.Change
 	Complete order.Export
 	Checks   merge.Checks
+	// Departures are the changes of AddDeparture, also those that Changes has a newer statement for.
+	Departures []merge.Change
+
+	ownIncompleteName fhir.Name // of the last incomplete version that the export has for this list
 }
 
 // VisitLists calls visit for each list until it fails: in the order of GetPhase,
@@ -37,7 +41,7 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 	}
 	return p.visitLists(ctx, addItem, func(list List) error {
 		if isBlocked {
-			return visit(List{Key: list.Key, Changes: list.Changes})
+			return visit(List{Key: list.Key, Changes: list.Changes, Departures: list.Departures})
 		}
 		if p.CompleteTypes[path.Base(list.Key)] {
 			list.Complete = p.history.Export
@@ -49,10 +53,10 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 // VisitDepartures is VisitLists with only the changes of AddDeparture.
 func (p *Plan) VisitDepartures(ctx context.Context, visit func(List) error) error {
 	return p.visitLists(ctx, p.addDeparture, func(list List) error {
-		if len(list.Changes) == 0 {
+		if len(list.Departures) == 0 {
 			return nil
 		}
-		return visit(List{Key: list.Key, Changes: list.Changes})
+		return visit(List{Key: list.Key, Changes: list.Departures})
 	})
 }
 
@@ -92,10 +96,15 @@ func (p *Plan) visitLists(ctx context.Context, addItem func(*List, fhir.Name, it
 }
 
 // addItem takes the change from the first item of a name, and its text from the first resource that has its digest.
-// A departure also counts after an item that is outdated, and replaces an incomplete version.
+// A departure also counts after an item that is outdated, and replaces the incomplete version of a resource that
+// now belongs to another list.
 func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 	hasChange := len(list.Changes) > 0 && list.Changes[len(list.Changes)-1].Name == name
-	if next.kind == kindDeparture && hasChange && list.Changes[len(list.Changes)-1].State.Presence == order.Incomplete {
+	if next.kind == kindDecision && next.flags&flagIncomplete != 0 {
+		list.ownIncompleteName = name
+	}
+	isIncomplete := hasChange && list.Changes[len(list.Changes)-1].State.Presence == order.Incomplete
+	if next.kind == kindDeparture && isIncomplete && name != list.ownIncompleteName {
 		list.Changes = list.Changes[:len(list.Changes)-1]
 		hasChange = false
 	}
@@ -120,6 +129,10 @@ func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 			IsLegacy:    next.flags&flagLegacy != 0,
 		})
 		hasChange = true
+	}
+	if next.kind == kindDeparture && (len(list.Departures) == 0 || list.Departures[len(list.Departures)-1].Name != name) {
+		departure := merge.Change{Description: fhir.Description{Name: name}, State: next.state, IsDeparture: true}
+		list.Departures = append(list.Departures, departure)
 	}
 	if !hasChange || len(next.text) == 0 {
 		return

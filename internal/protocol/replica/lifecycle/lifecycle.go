@@ -46,6 +46,9 @@ type State struct {
 	Copies Copies
 	// HadReadErrors covers the time since the opening or the last activation.
 	HadReadErrors bool
+	// IsReinstatable means that the partition was Recovering until its latest event, which was DiskMarkedReplaced.
+	// It does not outlast a restart.
+	IsReinstatable bool
 }
 
 // Event is a cause of a transition.
@@ -66,6 +69,10 @@ const (
 	Activated
 	// DiskMarkedStale is an agent's finding that the data directory is an old copy.
 	DiskMarkedStale
+	// DiskMarkedReplaced is DiskMarkedStale for a directory that lacks only the writes which its replacement has accepted.
+	DiskMarkedReplaced
+	// Reinstated is an agent's finding that no replacement in the group has accepted a write.
+	Reinstated
 	// CopiesConfirmed is a recovery's statement that it has read a former member's copies.
 	CopiesConfirmed
 
@@ -105,7 +112,16 @@ var transitions = [eventCount]map[Phase]Phase{
 
 // Apply returns the state that follows state. hasRecords says whether the partition's index has any record.
 func Apply(state State, event Event, hasRecords bool) State {
+	isReinstatable := state.IsReinstatable
+	state.IsReinstatable = false
 	switch {
+	case event == DiskMarkedReplaced:
+		next := Apply(state, DiskMarkedStale, hasRecords)
+		next.IsReinstatable = isReinstatable || state.Phase == Recovering
+		return next
+	case event == Reinstated && isReinstatable:
+		state.Phase = Recovering
+		return state
 	case event == DiskMarkedStale && !state.HasCompleteRecords(hasRecords):
 		event = DataLost // There is nothing for a recovery to read.
 	case event == RecoveryMissed && state.Copies != CopiesUnread:

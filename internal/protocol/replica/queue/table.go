@@ -1,4 +1,4 @@
-// Package queue orders the contending writers of each record on one server (docs/patches.md).
+// Package queue orders the contending writers of each record on one server (docs/conditional-writes.md).
 //
 // It decides only when the server executes a Prepare or a Query, and never what they return. It has no
 // goroutine or clock. It calls back only after it has released its lock, so a callback may take any lock.

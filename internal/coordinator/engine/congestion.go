@@ -1,0 +1,80 @@
+package engine
+
+import "time"
+
+// This file keeps the excess of an overload in the clients. See journal/overloaded-servers.md.
+//
+// Refusing a request costs a server most of what answering it does, and a write that waits twice in a queue of
+// expiring requests hardly ever succeeds. So each client limits its jobs in flight while the servers' queues are long.
+
+const (
+	// congestionDelay is the queueing delay above which the window shrinks. It is far above that
+	// at the peak load, and leaves a request time to be answered within minRequestTimeout.
+	congestionDelay = 200 * time.Millisecond
+	// minWindowSize leaves room for one more job while the other waits for a slow member.
+	minWindowSize = 2
+	// windowIncrement for each uncongested job lets the window grow by half in each round trip.
+	windowIncrement = 0.5
+	// windowLifetime is how long the window limits the jobs after the last congested one.
+	windowLifetime = 3 * time.Second
+
+	// Datagrams have no congestion control, and an upload's TCP acknowledgements wait behind the replies that overtake it.
+	// So the window also shrinks if such a read queues for overtakingDelay while over maxOvertakingBytes may be in flight.
+	overtakingDelay    = 40 * time.Millisecond
+	maxOvertakingBytes = 64 << 10
+)
+
+// congestionWindow bounds the jobs that have a slot. The scheduler's mutex guards it. The zero value bounds nothing.
+type congestionWindow struct {
+	size                    float64
+	reducedAt, limitedUntil time.Duration
+	// The newest call starts first until overloadedUntil. Once calls time out in the queue,
+	// arrival order would only make every other call wait equally long.
+	overloadedUntil time.Duration
+}
+
+func (w *congestionWindow) isFull(now time.Duration, usedSlotCount int) bool {
+	return now < w.limitedUntil && usedSlotCount >= int(w.size)
+}
+
+// recordCongestion halves the window, unless the job that started at startedAt has met the queue which did so last.
+func (w *congestionWindow) recordCongestion(now, startedAt time.Duration, operationCount int) {
+	if startedAt < w.reducedAt {
+		return
+	}
+	if now >= w.limitedUntil || w.size > float64(operationCount) {
+		w.size = float64(operationCount)
+	}
+	w.size = max(w.size/2, minWindowSize)
+	w.reducedAt = now
+	w.limitedUntil = now + windowLifetime
+}
+
+// isCongested reports whether the finished job has waited in the queue of a correct member.
+// A repair agent bounds its own load.
+func (e *execution) isCongested(now time.Duration) bool {
+	if now-e.startedAt <= congestionDelay || e.job.Load().readOptions.CatchUp != nil {
+		return false
+	}
+	congestedCount := 0
+	for _, s := range e.members {
+		if s.peer.GetSharedQueueingDelay(now) > congestionDelay {
+			congestedCount++
+		}
+	}
+	return congestedCount > e.view.clusterMap.Faults
+}
+
+// getOvertakingBytes returns the size of the finished read's value if that has queued beside an upload, and otherwise 0.
+func (e *execution) getOvertakingBytes(now time.Duration) int {
+	if e.overtakingDueAt == 0 || now < e.overtakingDueAt+overtakingDelay {
+		return 0
+	}
+	return len(e.read.Result().Value)
+}
+
+// isHeldBackLocked exempts a Store, because its write has already used the servers for a round.
+func (s *scheduler) isHeldBackLocked(now time.Duration, j *job) bool {
+	isStore := len(j.operations) > 0 && j.operations[0].Store != nil
+	return !isStore && s.window.isFull(now, s.limits.SlotCount-s.freeSlotCount)
+}

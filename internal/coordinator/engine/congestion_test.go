@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// slowServiceTime limits the fixture's servers to 50 requests a second, as one client's share of busy servers would.
+const slowServiceTime = 20 * time.Millisecond
+
+func newSlowFixture(t *testing.T) *fixture {
+	f := newFixture(t, DefaultLimits)
+	for _, link := range f.links {
+		link.serviceTime = slowServiceTime
+	}
+	return f
+}
+
+func newRecordID(number int) (record wire.RecordID) {
+	binary.BigEndian.PutUint64(record[:], uint64(number))
+	return record
+}
+
+// callResults has the latencies of the calls that have succeeded.
+type callResults struct{ reads, hotReads, writes []time.Duration }
+
+// startCall starts a read, or for one number in five a write, whose first round is a read too.
+func (f *fixture) startCall(number int, timeout time.Duration, results *callResults) {
+	startedAt := f.now
+	first := &testOperation{Operation: Operation{Record: newRecordID(number)}}
+	latencies := &results.reads
+	if number%5 == 1 {
+		first.Record, latencies = wire.RecordID{}, &results.hotReads
+	}
+	first.next = func() {
+		if first.Err != nil {
+			return
+		}
+		if number%5 != 0 {
+			*latencies = append(*latencies, first.latency)
+			return
+		}
+		store := &testOperation{Operation: Operation{Store: &register.StoreOptions{Version: wire.Version{Counter: 100}}}}
+		store.next = func() {
+			if store.Err == nil {
+				results.writes = append(results.writes, f.now-startedAt)
+			}
+		}
+		f.startOperation(store, startedAt+timeout-f.now)
+	}
+	f.startOperation(first, timeout)
+}
+
+func TestOverloadedServersCompleteWritesAndAnswerReadsQuickly(t *testing.T) {
+	const timeout, duration = 4 * time.Second, 10 * time.Second
+	// Five calls need seven requests: one for each, a Store and a Commit.
+	const peakWriteCount = int(duration / slowServiceTime / 7)
+	for _, factor := range []time.Duration{2, 5} {
+		f := newSlowFixture(t)
+		interval := slowServiceTime * 7 / 5 / factor
+		var results callResults
+		for number := range int(2 * duration / interval) {
+			if number == int(duration/interval) {
+				results = callResults{}
+			}
+			f.startCall(number, timeout, &results)
+			f.runFor(interval)
+		}
+		if count := len(results.writes); count < peakWriteCount*8/10 {
+			t.Fatalf("at %d times the peak, %d writes succeeded, expected at least 80%% of %d", factor, count, peakWriteCount)
+		}
+		for name, latencies := range map[string][]time.Duration{"read": results.reads, "read of the hot record": results.hotReads} {
+			slices.Sort(latencies)
+			if median := latencies[len(latencies)/2]; median > 3*congestionDelay {
+				t.Errorf("at %d times the peak, the median %s took %v, expected at most %v", factor, name, median, 3*congestionDelay)
+			}
+		}
+		f.runFor(timeout)
+		f.requireReleased()
+	}
+}
+
+func TestCongestionFailsNoCallOfAClosedLoop(t *testing.T) {
+	f := newSlowFixture(t)
+	number := 0
+	var startLoop func()
+	startLoop = func() {
+		number++
+		read := &testOperation{Operation: Operation{Record: newRecordID(number)}}
+		read.next = func() {
+			requireEqual(t, "error", read.Err, nil)
+			startLoop()
+		}
+		f.startOperation(read, DefaultTimeout)
+	}
+	for range 100 {
+		startLoop()
+	}
+	f.runFor(20 * time.Second)
+	if minCount := int(20*time.Second/slowServiceTime) * 9 / 10; number < minCount {
+		t.Errorf("the callers started %d reads, expected at least %d", number, minCount)
+	}
+}
+
+func TestOnlyOverBSlowMembersLimitAClient(t *testing.T) {
+	for slowCount, expected := range map[int]bool{2: false, 3: true} {
+		f := newFixture(t, DefaultLimits)
+		// The Store needs seven replies, and so ends just after the slow members have answered the read.
+		for member, link := range f.links {
+			link.alter = func(request *wire.Request, _ *wire.Reply) time.Duration {
+				if member < slowCount || request.Kind == wire.KindStore {
+					return 2 * congestionDelay
+				}
+				return 0
+			}
+		}
+		f.startRead(DefaultTimeout)
+		requireEqual(t, "error", f.waitFor(f.startWrite(DefaultTimeout)), nil)
+		requireEqual(t, "whether the window applies", f.scheduler.window.isFull(f.now, minWindowSize), expected)
+		requireEqual(t, "whether it applies after its lifetime", f.scheduler.window.isFull(f.now+windowLifetime, DefaultLimits.SlotCount), false)
+	}
+}

@@ -1,0 +1,70 @@
+package journal
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/access"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestEveryRequestThatCanReturnAValueIsARead(t *testing.T) {
+	for _, test := range []struct {
+		request       wire.Request
+		expectedCount int
+	}{
+		{wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueNone}, 1},
+		{wire.Request{Kind: wire.KindFetch, ValueChoice: wire.ValueHighest}, 1},
+		{wire.Request{Kind: wire.KindPrepare, ValueChoice: wire.ValueHighest}, 1},
+		{wire.Request{Kind: wire.KindQuery, ValueChoice: wire.ValueHighest}, 1},
+		{wire.Request{Kind: wire.KindQuery, ValueChoice: wire.ValueNone}, 0},
+	} {
+		var journal Journal
+		start := journal.ReadPage(wire.JournalCursor{}).Start
+		journal.RecordRequest(access.Principal{ID: "ward", Role: pki.RoleClient}, &test.request, nil)
+		entries := journal.ReadPage(start).Entries
+		if len(entries) != test.expectedCount || (len(entries) > 0 && entries[0].Event != wire.EventRead) {
+			t.Errorf("a %v with value choice %v has the entries %+v, expected %d reads", test.request.Kind, test.request.ValueChoice, entries, test.expectedCount)
+		}
+	}
+}
+
+func TestJournalReturnsItsLatestEntriesFromAnyOffset(t *testing.T) {
+	const entryCount = Capacity + 3*chunkEntryCount + 7
+	newEntry := func(offset uint64) wire.JournalEntry {
+		expected := wire.JournalEntry{Event: wire.EventRead, ClientID: "ward-42"[:offset%8], Record: wire.RecordID{byte(offset), byte(offset >> 10)}}
+		if offset%3 == 0 {
+			expected = wire.JournalEntry{Event: wire.EventCommit, Record: expected.Record, Version: wire.Version{Counter: offset + 1}}
+		}
+		return expected
+	}
+	var journal Journal
+	cursor := journal.ReadPage(wire.JournalCursor{}).Start
+	for offset := range uint64(entryCount) {
+		next := newEntry(offset)
+		request := wire.Request{Kind: wire.KindRead, Record: next.Record, Version: next.Version}
+		if next.Event == wire.EventCommit {
+			request.Kind = wire.KindCommit
+		}
+		journal.RecordRequest(access.Principal{ID: next.ClientID}, &request, nil)
+	}
+	offset := uint64(entryCount - Capacity)
+	for isLast := false; !isLast; cursor.Offset = offset {
+		page := journal.ReadPage(cursor)
+		if page.Start.Offset != offset {
+			t.Fatalf("the page for offset %d starts at %d, expected %d", cursor.Offset, page.Start.Offset, offset)
+		}
+		for _, actual := range page.Entries {
+			hasTime := actual.UnixNano != 0
+			actual.UnixNano = 0
+			if expected := newEntry(offset); actual != expected || hasTime != (expected.Event == wire.EventCommit) {
+				t.Fatalf("offset %d has %+v, and a time: %t; expected %+v", offset, actual, hasTime, expected)
+			}
+			offset++
+		}
+		isLast = page.IsLast()
+	}
+	if offset != entryCount {
+		t.Errorf("the pages end at offset %d, expected %d", offset, entryCount)
+	}
+}

@@ -1,0 +1,8 @@
+# One write of the soak timed out
+
+- **ID:** soak-1. **Status:** open. **Found by:** `scenarios/soak-conditional.toml` at 0456144b, in its only complete run.
+- **Symptom:** One of 1,336,579 writes ended after 10 s with `outcome unknown: timed out behind other writers of the record`. The scenario allows no failure. The history was linearizable.
+- **Cause:** Not diagnosed. It was a write of key 16, 627 s into the run. Of nine servers, s4 had a slow link for the first 7 s of the call, and s6 corrupted values for 8 s and was then killed.
+  The slowest write of the hot records that succeeded took 7.8 s, so the margin is small in general. [simulator-42](writers-preempt-each-other-for-a-minute.md) may be related.
+  The soak had 16 cores of its own, and the machine's other 16 were busy.
+- **Test:** Only the soak.
