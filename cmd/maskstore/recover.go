@@ -67,7 +67,13 @@ func runRecover(a *administration, options recovery.RecoverOptions, isJSON bool)
 		record := recovery.DescribeRecord(keyring, found)
 		return printLine(record, record.String())
 	}
+	resumesPartitions := options.AcceptsDataLoss && !options.IsDryRun
+	options.AcceptsDataLoss = false
 	summary, err := recovery.Recover(a, options)
+	if err == nil && resumesPartitions {
+		err = resumeWithoutErasedValues(a, options.Publish)
+		summary.SuspendedPartitionCount = a.Store().Map().Recovery.CountSuspendedPartitions()
+	}
 	if err == nil || summary.RecoveredPartitionCount+summary.FailedPartitionCount > 0 {
 		err = errors.Join(err, printLine(summary, recovery.FormatSummary(summary, options.IsDryRun)))
 	}
@@ -77,6 +83,22 @@ func runRecover(a *administration, options recovery.RecoverOptions, isJSON bool)
 		})
 	}
 	return explainRecoveryError(summary, err)
+}
+
+// resumeWithoutErasedValues repeats the erasures while clients are still refused. A client could otherwise
+// read or edit a returned value, and its new value would have a lower version than the lost tombstone.
+func resumeWithoutErasedValues(a *administration, publish recovery.Publisher) error {
+	suspended := a.Store().Map()
+	if suspended.Recovery.CountSuspendedPartitions() == 0 {
+		return nil
+	}
+	err := runWithEraser(a.command, bulk.Options{}, func(eraser *erasure.Eraser) error {
+		return eraser.RepeatBeforeResumption(a.command.Context())
+	})
+	if err != nil {
+		return fmt.Errorf("the partitions stay suspended: %w", err)
+	}
+	return recovery.ResumePartitions(suspended, publish)
 }
 
 func explainRecoveryError(summary recovery.Summary, err error) error {

@@ -41,6 +41,8 @@ type Eraser struct {
 	Ledgers bulk.Ledgers
 	LogPath string // see GetLogPath; may be empty except for Erase
 	Options bulk.Options
+
+	defersArchives bool // the keys that the archives have to erase stay in the log
 }
 
 // Request names what to erase.
@@ -214,7 +216,7 @@ func (e *Eraser) destroyData(
 	} else {
 		err = e.Ledgers.EraseCharts(ctx, e.Options, erasures, prepare)
 	}
-	if err != nil {
+	if err != nil || e.defersArchives {
 		return 0, err
 	}
 	if archiveCount, err = e.eraseArchivedValues(ctx, log); err != nil {

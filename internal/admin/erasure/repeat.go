@@ -66,6 +66,14 @@ func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
 	return nil
 }
 
+// RepeatBeforeResumption is RepeatAfterRecovery for suspended partitions. No client waits for an
+// archive, so it only logs the keys that the archives have to erase. The next repetition sends those.
+func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
+	withoutArchives := *e
+	withoutArchives.defersArchives = true
+	return withoutArchives.RepeatAfterRecovery(records.WithSuspendedPartitions(ctx))
+}
+
 // findStaleKeys returns the erased keys that have a lower version than their tombstones, and no new data.
 func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys []string, err error) {
 	var mutex sync.Mutex

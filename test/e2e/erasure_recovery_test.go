@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore"
+)
+
+// 0.6 archive-8
+func TestRecoverRepeatsErasuresBeforeItAdmitsClients(t *testing.T) {
+	c, _ := startArchivedCluster(t)
+	keys, arguments := []string{}, []string{"erase", "--yes"}
+	for index := range 8 {
+		keys = append(keys, fmt.Sprint("notes/", index))
+		arguments = append(arguments, "--key", keys[index])
+		c.cli.putValue(keys[index], "erased")
+	}
+	copies := c.copyDisks()
+	c.cli.requireExit(0, arguments...)
+	c.recoverFromCopies(copies)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	var readers sync.WaitGroup
+	for _, key := range keys {
+		readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				record, err := c.client.Get(ctx, key)
+				if err == nil {
+					t.Errorf("%s reads as %q, expected ErrNotFound", key, record.Value)
+				}
+				if err == nil || errors.Is(err, maskstore.ErrNotFound) {
+					return
+				}
+			}
+		})
+	}
+	if recovered := c.cli.run(nil, "recover", "--accept-data-loss"); recovered.exitCode != 0 {
+		t.Errorf("recover exited with %d: %s", recovered.exitCode, recovered.stderr)
+		cancel()
+	}
+	readers.Wait()
+	c.cli.putValue(keys[0], "new")
+	c.cli.requireExit(0, "recover")
+	c.cli.requireValue(keys[0], "new")
+}
