@@ -64,36 +64,6 @@ func (o RestoreOptions) getSelector() func(key string) bool {
 	}
 }
 
-// checkSelection refuses a key or a prefix that matches no record, as a mistyped one would, and a Patient without its lists.
-func (c *Cluster) checkSelection(ctx context.Context, source *Backup, options RestoreOptions) error {
-	isSelected := options.getSelector()
-	unselectedKeys := map[string][]string{}
-	keys, prefixes := slices.Compact(slices.Sorted(slices.Values(options.Keys))), slices.Clone(options.Prefixes)
-	// With Overwrite, this key removes the cluster's damaged list of deletions, which the backup may lack.
-	keys = slices.DeleteFunc(keys, func(key string) bool { return key == keylessDeletionsKey })
-	_, err := source.VisitRecords(func(record bulk.Record) error {
-		if !record.IsOmitted {
-			if index, ok := slices.BinarySearch(keys, record.Key); ok {
-				keys = slices.Delete(keys, index, index+1)
-			}
-			prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) })
-		}
-		if patientKey := findPatientKey(record); patientKey != "" && isSelected(patientKey) && !isSelected(record.Key) {
-			unselectedKeys[patientKey] = append(unselectedKeys[patientKey], record.Key)
-		}
-		return ctx.Err()
-	})
-	switch {
-	case err != nil:
-		return err
-	case len(keys) > 0:
-		return fmt.Errorf("the backup has no record with the key %q, so no record was written", keys[0])
-	case len(prefixes) > 0:
-		return fmt.Errorf("the backup has no record with the prefix %q, so no record was written", prefixes[0])
-	}
-	return c.checkUnselectedLists(ctx, options.Options, unselectedKeys)
-}
-
 // Restore writes the values and tombstones of source under this cluster's secrets.
 // After an error the Counts cover the records that finished. Those of a successful part 1 cover all parts.
 func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOptions) (bulk.Counts, error) {

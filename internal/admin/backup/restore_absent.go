@@ -19,20 +19,23 @@ func (s *stateRestorer) restoreValue(ctx context.Context, record bulk.Record, ov
 	if bulk.IsStateKey(record.Key) { // the guard may change its value
 		return s.restorer.restoreRecord(ctx, record, overwrite)
 	}
+	var unconfirmed Difference
 	if !s.options.IsDryRun && s.wasAbsent.Load() && s.recordCount.Add(1)%readInterval != 0 {
-		isCreated, err := s.restorer.createRecord(ctx, record, overwrite)
-		if isCreated || err != nil {
-			difference := Difference{Key: record.Key, Reason: ReasonAbsent, IsReplaced: true}
-			return difference, bulk.DescribeRecordError(record.Key, err)
+		created := Difference{Key: record.Key, Reason: ReasonAbsent, IsReplaced: true}
+		switch isCreated, err := s.restorer.createRecord(ctx, record, overwrite); {
+		case errors.Is(err, register.ErrOutcomeUnknown):
+			unconfirmed = created
+		case isCreated || err != nil:
+			return created, bulk.DescribeRecordError(record.Key, err)
 		}
 	}
 	difference, err := s.restorer.restoreRecord(ctx, record, overwrite)
 	s.wasAbsent.Store(difference.Reason == ReasonAbsent)
-	return difference, err
+	return confirmReplacement(unconfirmed, difference), err
 }
 
-// createRecord writes record if the cluster has no version of it. If it returns neither
-// true nor an error, the caller must compare the records, and the write may still take effect.
+// createRecord writes record if the cluster has no version of it. After register.ErrOutcomeUnknown,
+// or if it returns neither true nor an error, the caller must compare the records.
 func (r *recordRestorer) createRecord(ctx context.Context, record bulk.Record, overwrite bool) (isCreated bool, err error) {
 	if isReassigned, err := r.guard.IsReassigned(ctx, record.Key); isReassigned || err != nil {
 		return false, err
@@ -46,8 +49,8 @@ func (r *recordRestorer) createRecord(ctx context.Context, record bulk.Record, o
 	err = r.replaceVersion(ctx, wire.Version{}, records.RestoredValue{
 		Plaintext: restored.AttachToSuccessor(record.Plaintext, wire.Version{}), Requests: record.Requests, Guard: prepareWrite,
 	})
-	isTemporary := errors.Is(err, register.ErrOutcomeUnknown) || errors.Is(err, register.ErrUnavailable)
-	if isTemporary || errors.Is(err, records.ErrConflict) {
+	hadNoEffect := errors.Is(err, register.ErrUnavailable) || errors.Is(err, records.ErrConflict)
+	if hadNoEffect && !errors.Is(err, register.ErrOutcomeUnknown) {
 		return false, nil
 	}
 	return err == nil, err

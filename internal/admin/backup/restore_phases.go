@@ -2,10 +2,8 @@ package backup
 
 import (
 	"context"
-	"fmt"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -45,50 +43,4 @@ func (s *stateRestorer) visitPhase(ctx context.Context, phase chart.WritePhase, 
 		return visit(record)
 	})
 	return err
-}
-
-// readsAsEmpty reports whether list has neither an entry nor the mark of an incomplete list.
-func readsAsEmpty(list envelope.Plaintext) bool {
-	return !chart.HasEntries(list.Value) && !envelope.HasIncompleteMark(list.Provenance)
-}
-
-// findPatientKey returns the key of the Patient list of record's chart, or "" if record is no list or readsAsEmpty.
-func findPatientKey(record bulk.Record) string {
-	patientID := chart.ParsePatientID(record.Key)
-	if patientID == "" || readsAsEmpty(record.Plaintext) {
-		return ""
-	}
-	return chart.FormatPatientKey(patientID)
-}
-
-// checkUnselectedLists refuses a restore that would make a patient known without one of its lists.
-// unselectedKeys has, by the key of a selected Patient list, those lists of its chart that are not selected.
-func (c *Cluster) checkUnselectedLists(ctx context.Context, options bulk.Options, unselectedKeys map[string][]string) error {
-	return bulk.RunTasks(ctx, options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
-		for patientKey, keys := range unselectedKeys {
-			if err == nil {
-				err = submit(bulk.Task{Run: func(ctx context.Context) error { return c.checkChart(ctx, patientKey, keys) }})
-			}
-		}
-		return err
-	})
-}
-
-func (c *Cluster) checkChart(ctx context.Context, patientKey string, unselectedKeys []string) error {
-	patient, err := c.ReadIfDecryptable(ctx, patientKey)
-	if err != nil || chart.HasEntries(patient.Value) {
-		return err
-	}
-	for _, key := range unselectedKeys {
-		list, err := c.ReadIfDecryptable(ctx, key)
-		if err != nil {
-			return err
-		}
-		isEdited := !list.Version.IsZero() && !provenance.Decode(bulk.GetPlaintext(list)).IsImported
-		if !isEdited && readsAsEmpty(list.Plaintext) {
-			return fmt.Errorf("the selection has %s but not %s, whose entries the cluster lacks, so that list would read as "+
-				"empty; no record was written; use --prefix %s", patientKey, key, chart.FormatKey(chart.ParsePatientID(key), ""))
-		}
-	}
-	return nil
 }

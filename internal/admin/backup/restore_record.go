@@ -23,6 +23,8 @@ type recordRestorer struct {
 	header   archive.Header
 	isDryRun bool
 	guard    bulk.LedgerGuard
+	// hasSelection means that the operator has named the records.
+	hasSelection bool
 }
 
 // comparison is the result of comparing a record of the cluster with the backup's.
@@ -40,8 +42,12 @@ func (r *recordRestorer) isOwnBackup() bool { return r.header.ClusterID == r.Clu
 // conditional write that was interrupted before the call can take effect.
 func (r *recordRestorer) restoreRecord(ctx context.Context, record bulk.Record, overwrite bool) (Difference, error) {
 	mayBePending := true
+	var unconfirmed Difference
 	for {
 		difference, err := r.attemptRestore(ctx, record, overwrite, mayBePending)
+		if errors.Is(err, register.ErrOutcomeUnknown) && difference.IsReplaced {
+			unconfirmed = difference
+		}
 		if errors.Is(err, records.ErrConflict) {
 			mayBePending = false // the slot of every earlier proposal is decided
 			continue
@@ -49,9 +55,18 @@ func (r *recordRestorer) restoreRecord(ctx context.Context, record bulk.Record, 
 		// A write with an unknown outcome can only replace that version, so comparing again is safe.
 		isTemporary := errors.Is(err, register.ErrOutcomeUnknown) || errors.Is(err, register.ErrUnavailable)
 		if !isTemporary || !clock.Sleep(ctx, bulk.RetryDelay) {
-			return difference, bulk.DescribeRecordError(record.Key, err)
+			return confirmReplacement(unconfirmed, difference), bulk.DescribeRecordError(record.Key, err)
 		}
 	}
+}
+
+// confirmReplacement returns unconfirmed, the Difference of a write with an unknown outcome, if the next
+// comparison has found its value. Otherwise, or if there was no such write, it returns found.
+func confirmReplacement(unconfirmed, found Difference) Difference {
+	if unconfirmed.IsReplaced && found.getOutcome() == bulk.OutcomeIdentical {
+		return unconfirmed
+	}
+	return found
 }
 
 func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record, overwrite, mayBePending bool) (Difference, error) {
@@ -97,8 +112,10 @@ func (r *recordRestorer) fenceVersion(ctx context.Context, key string, compared 
 }
 
 // applyOverwrite makes the operator's choice of a value of this cluster newer than every backup that exists.
+// A whole restore during a recovery is no such choice, because the suspension goes on to require the latest backup.
 func (r *recordRestorer) applyOverwrite(restored *provenance.Provenance, overwrite bool) {
-	if overwrite && r.isOwnBackup() {
+	refillsCluster := !r.hasSelection && r.awaitsRestore()
+	if overwrite && r.isOwnBackup() && !refillsCluster {
 		restored.BackupTime = time.Now().UnixMicro()
 		restored.BackupPosition = provenance.BackupPosition{}
 	}
@@ -116,7 +133,7 @@ func (r *recordRestorer) newProvenance(record bulk.Record) provenance.Provenance
 func (r *recordRestorer) newCopy(current records.Record, value []byte) envelope.Plaintext {
 	version := current.Version.NextSlot()
 	next := provenance.Rebind(current.Plaintext, current.Version, current.IsFirstFormat, value, version)
-	if r.followsRecovery() || r.Store != nil && r.Store.Map().Recovery.IsAwaitingRestore() {
+	if r.followsRecovery() || r.awaitsRestore() {
 		next.Provenance = provenance.AppendSourceVersion(next.Provenance, version, provenance.GetSourceVersion(current.Plaintext, current.Version))
 	}
 	return next
@@ -174,7 +191,9 @@ func (r *recordRestorer) compareRecords(current records.Record, record bulk.Reco
 	isOlderCopy := isOutdated && (reason == "stale" || reason == "restored")
 	result := comparison{Difference{record.Key, reason, current.Writer, current.Deleted, isReplaced}, isOutdated, isReplaced, isOlderCopy}
 	lacksMark := isReplaced && stored.AddIncompleteMarks(restored)
-	if reason != ReasonAbsent && hasSameValue(current, record) && !lacksMark {
+	// An equal value with a later import's mark says that a client has removed what that import added.
+	hasOtherImports := overwrite && !stored.HasSameImports(restored)
+	if reason != ReasonAbsent && hasSameValue(current, record) && !lacksMark && !hasOtherImports {
 		result.Reason, result.IsReplaced = string(bulk.OutcomeIdentical), false
 		result.needsWrite = isOutdated || overwrite && reason == ReasonUnknownHistory
 	}

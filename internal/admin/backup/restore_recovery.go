@@ -26,6 +26,11 @@ func (r *recordRestorer) followsRecovery() bool {
 	return r.isOwnBackup() && r.Store != nil && r.header.Epoch < r.Store.Map().Recovery.RecoveredEpoch
 }
 
+// awaitsRestore reports whether the suspension of a recovery has yet to end.
+func (r *recordRestorer) awaitsRestore() bool {
+	return r.Store != nil && r.Store.Map().Recovery.IsAwaitingRestore()
+}
+
 // mayHaveDiverged reports whether clients could write after such a loss. A version then shows no order, whether it is lower or higher.
 func (r *recordRestorer) mayHaveDiverged() bool {
 	return r.followsRecovery() && !hasComparableVersions(r.header, r.Store.Map())
@@ -93,14 +98,15 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts bulk.Counts, last
 	return nil
 }
 
-// HasValue reports whether some record of the cluster is not known to be deleted. Those of fleet publish and the list of erasures do not count.
+// HasValue reports whether some record of the cluster is not known to be deleted.
+// Those of fleet publish do not count, nor do import's own, which even a refused import writes.
 func (c *Cluster) HasValue(ctx context.Context, timeout time.Duration) (bool, error) {
 	if c.ScanRecords == nil {
 		return false, errors.New("only the admin role may list records; use admin.toml")
 	}
 	errFound := errors.New("a record has a value")
 	err := c.ScanRecords(ctx, bulk.Options{Timeout: timeout, RequiresDecryption: true}, func(record envelope.Plaintext) error {
-		if envelope.IsHostKey(record.Key) || record.Key == bulk.ErasuresKey {
+		if envelope.IsHostKey(record.Key) || bulk.IsStateKey(record.Key) {
 			return nil
 		}
 		return errFound

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 func TestOwnBackupsKeepTheirOrderAfterARecovery(t *testing.T) {
@@ -165,5 +166,33 @@ func TestClockSetbackKeepsTheOrderOfExports(t *testing.T) {
 		}
 		requireNoError(t, later.CheckRecovery(recovered, bulk.Counts{}, history))
 		requireNoError(t, unrecorded.CheckRecovery(recovered, bulk.Counts{}, history))
+	}
+}
+
+// 0.6 restore-1
+func TestLatestBackupReplacesAWholeOverwriteDuringASuspension(t *testing.T) {
+	c := newNamedCluster(t, "own")
+	c.PutTextConditionally("pollen")
+	monday := c.beginBackupAt(getDay(1), 1).Finish()
+	c.PutTextConditionally("pollen, penicillin")
+	tuesday := c.beginBackupAt(getDay(2), 1).Finish()
+	for _, survivor := range []records.Record{{}, c.Memory.Records[formatKey(0)]} {
+		c.SetRecovery(survivor, true)
+		c.restoreBackups(RestoreOptions{Overwrite: true}, monday)
+		c.CheckText("pollen")
+		c.restoreBackups(RestoreOptions{}, tuesday)
+		c.CheckText("pollen, penicillin")
+	}
+}
+
+// 0.6 restore-9
+func TestImportsOwnRecordsAreNoValue(t *testing.T) {
+	c := newNamedCluster(t, "new")
+	for _, key := range []string{bulk.StatePrefix + "north/state", formatKey(0)} {
+		c.Memory.EditValue(key, true, func([]byte) []byte { return []byte("value") })
+		hasValue, err := c.HasValue(t.Context(), 0)
+		if expected := key == formatKey(0); err != nil || hasValue != expected {
+			t.Errorf("after a write of %s, HasValue = %t, error %v; expected %t", key, hasValue, err, expected)
+		}
 	}
 }

@@ -30,10 +30,12 @@ type stateRestorer struct {
 
 func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
 	return &stateRestorer{
-		restorer: recordRestorer{Cluster: c, header: source.Summary.Header, isDryRun: options.IsDryRun},
-		store:    &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun},
-		source:   source,
-		options:  options,
+		restorer: recordRestorer{
+			Cluster: c, header: source.Summary.Header, isDryRun: options.IsDryRun, hasSelection: options.hasSelection(),
+		},
+		store:   &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun},
+		source:  source,
+		options: options,
 	}
 }
 

@@ -43,7 +43,8 @@ func TestRestoreIntoAnotherCluster(t *testing.T) {
 		target.CheckValue(patient, text)
 	}
 
-	target.checkRestore(newer, RestoreOptions{Overwrite: true}, bulk.Counts{Stored: recordCount - 3, SkippedIdentical: 3})
+	// The tombstone counts as stored, because that import has left its mark on it.
+	target.checkRestore(newer, RestoreOptions{Overwrite: true}, bulk.Counts{Stored: recordCount - 2, SkippedIdentical: 2})
 	if restored := target.exportBackup().Summary; restored.Checksum != newer.Summary.Checksum {
 		t.Errorf("the restored cluster's summary is %+v, expected the checksum of %+v", restored, newer.Summary)
 	}

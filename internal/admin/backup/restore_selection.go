@@ -1,0 +1,190 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
+)
+
+// The FHIR API takes a known patient's absent or empty list for a true one. This file refuses each selection
+// that would join a Patient and such a list which have never belonged together.
+
+// selectionCheck is one call of checkSelection.
+type selectionCheck struct {
+	*Cluster
+	source     *Backup
+	options    RestoreOptions
+	isSelected func(key string) bool
+	omittedIDs []string // sorted
+
+	mutex        sync.Mutex
+	emptiedLists map[string][]emptiedList // by the key of their Patient
+}
+
+// emptiedList is a list of a known patient that has content in the cluster, and none in the backup.
+type emptiedList struct {
+	key            string
+	patientHash    uint64 // of the cluster's Patient
+	hasLaterImport bool
+}
+
+// checkSelection refuses a key or a prefix that matches no record, as a mistyped one would.
+// It also refuses a Patient without its lists, and an empty list without its Patient.
+func (c *Cluster) checkSelection(ctx context.Context, source *Backup, options RestoreOptions) error {
+	s := &selectionCheck{
+		Cluster: c, source: source, options: options, isSelected: options.getSelector(),
+		omittedIDs: slices.Sorted(slices.Values(source.Summary.OmittedRecordIDs)), emptiedLists: map[string][]emptiedList{},
+	}
+	keys, prefixes := slices.Compact(slices.Sorted(slices.Values(options.Keys))), slices.Clone(options.Prefixes)
+	// With Overwrite, this key removes the cluster's damaged list of deletions, which the backup may lack.
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key == keylessDeletionsKey })
+	err := bulk.RunTasks(ctx, options.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+		_, err := source.VisitRecords(func(record bulk.Record) error {
+			if record.IsOmitted {
+				return ctx.Err()
+			}
+			if index, ok := slices.BinarySearch(keys, record.Key); ok {
+				keys = slices.Delete(keys, index, index+1)
+			}
+			prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) })
+			if check := s.selectCheck(record.Plaintext); check != nil {
+				return submit(bulk.Task{Run: check})
+			}
+			return ctx.Err()
+		})
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case len(keys) > 0:
+		return fmt.Errorf("the backup has no record with the key %q, so no record was written", keys[0])
+	case len(prefixes) > 0:
+		return fmt.Errorf("the backup has no record with the prefix %q, so no record was written", prefixes[0])
+	}
+	return s.checkEmptiedLists(ctx)
+}
+
+// readsAsEmpty reports whether list has neither an entry nor the mark of an incomplete list.
+func readsAsEmpty(list envelope.Plaintext) bool {
+	return !chart.HasEntries(list.Value) && !envelope.HasIncompleteMark(list.Provenance)
+}
+
+func getPatientKey(key string) string { return chart.FormatPatientKey(chart.ParsePatientID(key)) }
+
+func formatChartPrefix(key string) string { return chart.FormatKey(chart.ParsePatientID(key), "") }
+
+// selectCheck returns nil if the backup's record needs no comparison with the cluster.
+func (s *selectionCheck) selectCheck(saved envelope.Plaintext) func(context.Context) error {
+	key := saved.Key
+	switch {
+	case chart.ParsePatientID(key) == "":
+	case chart.IsPatientKey(key):
+		if len(s.omittedIDs) > 0 && s.isSelected(key) && chart.HasEntries(saved.Value) {
+			return func(ctx context.Context) error { return s.checkOmittedLists(ctx, key) }
+		}
+	case !s.isSelected(key):
+		if s.isSelected(getPatientKey(key)) && !readsAsEmpty(saved) {
+			return func(ctx context.Context) error { return s.checkUnselectedList(ctx, key) }
+		}
+	case s.options.Overwrite && readsAsEmpty(saved):
+		savedMarks := provenance.Decode(saved)
+		return func(ctx context.Context) error { return s.findEmptiedList(ctx, key, savedMarks) }
+	}
+	return nil
+}
+
+// isListMissing reports whether the list with key would read as empty once the restore has made its patient known.
+func (s *selectionCheck) isListMissing(ctx context.Context, key string) (bool, error) {
+	patient, err := s.ReadIfDecryptable(ctx, getPatientKey(key))
+	if err != nil || chart.HasEntries(patient.Value) {
+		return false, err
+	}
+	list, err := s.ReadIfDecryptable(ctx, key)
+	isEdited := !list.Version.IsZero() && !provenance.Decode(bulk.GetPlaintext(list)).IsImported
+	keepsEdit := isEdited && !s.options.Overwrite
+	return err == nil && !keepsEdit && readsAsEmpty(list.Plaintext), err
+}
+
+func (s *selectionCheck) checkUnselectedList(ctx context.Context, key string) error {
+	if isMissing, err := s.isListMissing(ctx, key); !isMissing {
+		return err
+	}
+	return fmt.Errorf("the selection has %s but not %s, whose entries the cluster lacks, so that list would read as "+
+		"empty; no record was written; use --prefix %s", getPatientKey(key), key, formatChartPrefix(key))
+}
+
+// checkOmittedLists compares record IDs, because the backup lacks the key of an omitted record.
+func (s *selectionCheck) checkOmittedLists(ctx context.Context, patientKey string) error {
+	keys, _ := chart.ListKeys(chart.ParsePatientID(patientKey)) // the FHIR API serves no chart with an invalid ID
+	for _, key := range keys {
+		if _, isOmitted := slices.BinarySearch(s.omittedIDs, s.source.keyring.GetRecordID(key).String()); !isOmitted {
+			continue
+		}
+		isMissing, err := s.isListMissing(ctx, key)
+		if err != nil {
+			return err
+		}
+		if isMissing {
+			return fmt.Errorf("the selection has %s, but the backup omits %s, so that list would read as empty; "+
+				"no record was written; first restore that list from another backup", patientKey, key)
+		}
+	}
+	return nil
+}
+
+// findEmptiedList adds the list with key, which is empty in the backup, to s.emptiedLists if it is one.
+func (s *selectionCheck) findEmptiedList(ctx context.Context, key string, saved provenance.Provenance) error {
+	list, err := s.ReadIfDecryptable(ctx, key)
+	if err != nil || !chart.HasEntries(list.Value) {
+		return err
+	}
+	patientKey := getPatientKey(key)
+	patient, err := s.ReadIfDecryptable(ctx, patientKey)
+	if err != nil || !chart.HasEntries(patient.Value) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.emptiedLists[patientKey] = append(s.emptiedLists[patientKey], emptiedList{
+		key: key, patientHash: provenance.HashValue(patient.Plaintext),
+		hasLaterImport: !provenance.Decode(list.Plaintext).HasSameImports(saved),
+	})
+	return nil
+}
+
+// checkEmptiedLists accepts a list whose Patient returns to the backup too. It also accepts the removal of
+// entries that only clients have added, if the Patient is unchanged since the backup.
+func (s *selectionCheck) checkEmptiedLists(ctx context.Context) error {
+	if len(s.emptiedLists) == 0 {
+		return nil
+	}
+	_, err := s.source.VisitRecords(func(saved bulk.Record) error {
+		for _, list := range s.emptiedLists[saved.Key] {
+			isClientEdit := !list.hasLaterImport && list.patientHash == provenance.HashValue(saved.Plaintext)
+			if !s.isSelected(saved.Key) && !isClientEdit {
+				return newEmptiedListError(list.key, "to return the Patient to the backup too, add --key "+saved.Key)
+			}
+		}
+		delete(s.emptiedLists, saved.Key)
+		return ctx.Err()
+	})
+	for _, lists := range s.emptiedLists {
+		if err == nil {
+			err = newEmptiedListError(lists[0].key, "the backup lacks that Patient, so leave the list out, and edit it instead")
+		}
+	}
+	return err
+}
+
+func newEmptiedListError(key, remedy string) error {
+	return fmt.Errorf("%s has entries in the cluster and none in the backup, so it would read as empty beside "+
+		"the cluster's Patient; no record was written; %s", key, remedy)
+}
