@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -27,8 +29,9 @@ type Client struct {
 }
 
 type response struct {
-	body []byte // empty if the agent has no archive
-	err  error
+	agentID string
+	body    []byte // empty if the agent has no archive
+	err     error
 }
 
 // callAgents returns a channel that gets one response for each agent.
@@ -41,7 +44,7 @@ func (c Client) callAgents(ctx context.Context, path string, input any) <-chan r
 			if err != nil {
 				err = fmt.Errorf("repair agent %s: %w", agent.ID, sentinel.Mask(err))
 			}
-			responses <- response{body, err}
+			responses <- response{agent.ID, body, err}
 		}()
 	}
 	return responses
@@ -62,12 +65,28 @@ func (c Client) requestPage(ctx context.Context, agent cluster.Server, path stri
 	return true, nil
 }
 
-// Query merges the archives' pages. It returns early once isSufficient accepts the result.
-func (c Client) Query(ctx context.Context, query Query, isSufficient func(Page) bool) (merged Page, err error) {
+// Answer has the archives' replies to one Query.
+type Answer struct {
+	Pages map[string]Page // by agent ID
+	// Failure, unless nil, names the agents that have not answered. They may have what Pages lack.
+	Failure error
+}
+
+// Merge returns the result of MergePages.
+func (a Answer) Merge() Page {
+	var pages []Page
+	for _, agentID := range slices.Sorted(maps.Keys(a.Pages)) {
+		pages = append(pages, a.Pages[agentID])
+	}
+	return MergePages(pages)
+}
+
+// Query fails unless an archive answers. It returns early once isSufficient accepts a page.
+func (c Client) Query(ctx context.Context, query Query, isSufficient func(Page) bool) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := c.callAgents(ctx, QueryPath, query)
-	var pages []Page
+	answer := Answer{Pages: map[string]Page{}}
 	for range c.Agents {
 		next := <-responses
 		var page Page
@@ -75,23 +94,19 @@ func (c Client) Query(ctx context.Context, query Query, isSufficient func(Page) 
 			next.err = json.Unmarshal(next.body, &page)
 		}
 		if next.err != nil || len(next.body) == 0 {
-			err = errors.Join(err, next.err)
+			answer.Failure = errors.Join(answer.Failure, next.err)
 			continue
 		}
-		pages = append(pages, page)
-		if merged = MergePages(pages); isSufficient(merged) {
+		answer.Pages[next.agentID] = page
+		if isSufficient(page) {
 			break
 		}
 		defer time.AfterFunc(secondArchiveTimeout, cancel).Stop()
 	}
-	switch {
-	case len(pages) > 0:
-		return merged, nil
-	case err == nil:
-		return Page{}, ErrNoArchive
-	default:
-		return Page{}, err
+	if len(answer.Pages) == 0 {
+		return Answer{}, cmp.Or(answer.Failure, ErrNoArchive)
 	}
+	return answer, nil
 }
 
 // Erase fails unless every agent has answered, because a silent one may have an archive.

@@ -1,11 +1,9 @@
 package records
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/history"
@@ -86,8 +84,12 @@ type HistoryEntry struct {
 	ValueBytes        int      `json:"size"`
 	// IsBaseMissing says that the archives lack the version which this one replaced.
 	IsBaseMissing bool `json:"base_missing,omitempty"`
+	// Base is the version that this applied one has provably replaced, or zero.
+	Base wire.Version `json:"-"`
+	// IsRewrite says that an import or a restore has stored the value of Base again, and changed only its provenance.
+	IsRewrite bool `json:"-"`
 
-	base uint64 // see attribution
+	link baseLink
 }
 
 // ReadHistory returns the History together with ErrIncomplete if that has a gap, or lacks a version between two others.
@@ -103,48 +105,26 @@ func (s *Store) ReadHistoryByID(ctx context.Context, id wire.RecordID, request H
 func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request HistoryRequest, limit *MemoryLimit) (History, error) {
 	ctx, cancel := applyHistoryTimeout(ctx)
 	defer cancel()
-	maxCount := min(cmp.Or(max(request.Limit, 0), DefaultHistoryLimit), MaxHistoryLimit)
 	// The read also keeps a revoked client out, whatever list the archive has.
 	current, err := s.readRecord(ctx, id, request.Key, limit)
 	if err != nil && !errors.Is(err, ErrUndecryptable) {
 		return History{}, err
 	}
-	query := history.Query{Record: id, Highest: wire.MaxETag}
-	if !request.Before.IsZero() {
-		query.Highest = getETagBelow(request.Before)
-	}
-	isCurrentSelected := !current.Version.IsZero() && !query.Highest.Less(current.Version)
 	deadline, _ := ctx.Deadline()
-	lastPageAt := time.Now().Add(time.Until(deadline) / 3) // Large values make the list shorter instead of late.
-	var result History
-	for pageCount, hasMore := 0, true; hasMore && len(result.Entries) <= maxCount; pageCount++ {
-		query.Limit = maxCount + 1 - len(result.Entries) // The further entry shows whether the last one's base is there.
-		// No page is sufficient by itself, because another archive may be older.
-		page, err := s.queryArchives(ctx, query, func(history.Page) bool { return false })
-		if err != nil {
-			return History{}, err
-		}
-		if pageCount == 0 {
-			result.Since, result.Gaps = page.FindGaps()
-		}
-		for _, archived := range page.Entries {
-			entry, err := s.describeVersion(ctx, id, request.Key, archived, limit)
-			if err != nil {
-				return History{}, err
-			}
-			result.Entries = append(result.Entries, entry)
-			query.Highest = getETagBelow(archived.ETag)
-		}
-		hasMore = page.HasMore
-		query.IsContinuation = true
-		if hasMore && len(result.Entries) > 1 && time.Now().After(lastPageAt) {
-			maxCount = min(maxCount, len(result.Entries)-1)
-		}
+	evidence := HistoryEvidence{
+		Current:            current,
+		IsCurrentDecrypted: err == nil,
+		LastPageAt:         time.Now().Add(time.Until(deadline) / 3), // Large values make the list shorter instead of late.
+		QueryArchives: func(query history.Query) (history.Answer, error) {
+			query.Record = id
+			// No page is sufficient by itself, because another archive may be older.
+			return s.queryArchives(ctx, query, func(history.Page) bool { return false })
+		},
+		OpenVersion: func(archived history.Entry) (Record, error) {
+			return s.openArchivedVersion(ctx, id, request.Key, archived, limit)
+		},
 	}
-	if isCurrentSelected {
-		result.Entries = addCurrentVersion(result.Entries, current, err == nil)
-	}
-	return finishHistory(result, maxCount)
+	return evidence.BuildHistory(request)
 }
 
 func applyHistoryTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -162,9 +142,9 @@ func getETagBelow(version wire.Version) wire.Version {
 	return below
 }
 
-func (s *Store) queryArchives(ctx context.Context, query history.Query, isSufficient func(history.Page) bool) (history.Page, error) {
-	page, err := s.GetArchiveClient().Query(ctx, query, isSufficient)
-	return page, WrapArchiveError(err)
+func (s *Store) queryArchives(ctx context.Context, query history.Query, isSufficient func(history.Page) bool) (history.Answer, error) {
+	answer, err := s.GetArchiveClient().Query(ctx, query, isSufficient)
+	return answer, WrapArchiveError(err)
 }
 
 // WrapArchiveError makes the failure of a history.Client an ErrUnavailable, unless there is no archive.
@@ -189,96 +169,6 @@ func (s *Store) openArchivedVersion(
 		return Record{}, ErrVersionNotKept
 	}
 	return s.openRecord(ctx, id, key, register.ReadResult{Version: archived.ETag, Value: archived.Stored}, limit)
-}
-
-func (s *Store) describeVersion(
-	ctx context.Context, id wire.RecordID, key string, archived history.Entry, limit *MemoryLimit,
-) (HistoryEntry, error) {
-	entry := HistoryEntry{Version: archived.ETag, Time: archived.Time, Effect: EffectUncertain, Content: ContentMissing}
-	switch {
-	case archived.IsCommitted:
-		entry.Effect = EffectApplied
-	case archived.IsReplaced && !archived.WasStored: // A writer also sends a stored version as replaced, once another has followed it.
-		entry.Effect = EffectReplaced
-	}
-	record, err := s.openArchivedVersion(ctx, id, key, archived, limit)
-	switch {
-	case archived.IsErased:
-		entry.Content = ContentErased
-	case err == nil:
-		entry.addContent(record)
-	case errors.Is(err, ErrUndecryptable):
-		entry.Content = ContentUndecryptable
-	case !errors.Is(err, ErrVersionNotKept):
-		return HistoryEntry{}, err
-	}
-	// A breached client can repeat another's bytes as its own, and so become a second sender.
-	if len(archived.SenderIDs) == 1 {
-		entry.Writer = archived.SenderIDs[0]
-	}
-	entry.IsWriterVerified = slices.Contains(archived.SenderIDs, entry.Writer)
-	return entry, nil
-}
-
-func (e *HistoryEntry) addContent(record Record) {
-	decoded := decodeAttribution(record.Plaintext)
-	e.Writer = cmp.Or(e.Writer, record.Writer)
-	e.Authors = decoded.authors
-	e.HasOmittedAuthors = decoded.hasOmittedAuthors
-	e.base = decoded.base
-	e.ValueBytes = len(record.Value)
-	e.Content = ContentValue
-	if record.Deleted {
-		e.Content = ContentDeletion
-	}
-}
-
-// addCurrentVersion adds what an ordinary read has shown, which the archives may lack.
-func addCurrentVersion(entries []HistoryEntry, current Record, isDecrypted bool) []HistoryEntry {
-	index, isListed := slices.BinarySearchFunc(entries, current.Version, func(entry HistoryEntry, version wire.Version) int {
-		return version.Compare(entry.Version)
-	})
-	if !isListed {
-		entries = slices.Insert(entries, index, HistoryEntry{Version: current.Version, Content: ContentMissing})
-	}
-	entries[index].Effect = EffectApplied
-	if isDecrypted {
-		entries[index].addContent(current)
-	}
-	return entries
-}
-
-// finishHistory follows each applied version to its base, which has taken effect too, and applies maxCount.
-func finishHistory(result History, maxCount int) (History, error) {
-	entries, holeCount := result.Entries, 0
-	for index := range entries[:min(len(entries), maxCount)] {
-		entry, older := &entries[index], entries[index+1:]
-		if entry.Effect != EffectApplied || entry.base == 0 {
-			continue
-		}
-		baseIndex := slices.IndexFunc(older, func(other HistoryEntry) bool { return getDigestPrefix(other.Version) == entry.base })
-		switch {
-		case baseIndex >= 0:
-			older[baseIndex].Effect = EffectApplied
-		case len(entries) <= maxCount: // It may otherwise be on the next page.
-			entry.IsBaseMissing = true
-			if len(older) > 0 {
-				holeCount++
-			}
-		case slices.ContainsFunc(older, func(other HistoryEntry) bool { return other.Effect == EffectApplied }):
-			entry.IsBaseMissing = true
-			holeCount++
-		}
-	}
-	if len(entries) > maxCount {
-		result.Entries = entries[:maxCount]
-		result.Next = entries[maxCount-1].Version
-	}
-	if len(result.Gaps) > 0 || holeCount > 0 {
-		return result, NewIncompleteHistoryError(
-			"the history is incomplete: periods in which writes may be missing: %d; versions whose base is missing: %d", len(result.Gaps), holeCount)
-	}
-	return result, nil
 }
 
 // NewIncompleteHistoryError returns an ErrIncomplete with another text.
@@ -317,12 +207,18 @@ func (s *Store) readArchivedVersion(
 	hasValue := func(page history.Page) bool {
 		return len(page.Entries) > 0 && page.Entries[0].ETag.String() == text && page.Entries[0].Stored != nil
 	}
-	page, err := s.queryArchives(ctx, query, hasValue)
+	answer, err := s.queryArchives(ctx, query, hasValue)
 	if err != nil {
 		return Record{}, err
 	}
-	if !hasValue(page) {
-		return Record{}, ErrVersionNotKept
+	page := answer.Merge()
+	isErased := len(page.Entries) > 0 && page.Entries[0].ETag.String() == text && page.Entries[0].IsErased
+	switch {
+	case hasValue(page):
+		return s.openArchivedVersion(ctx, id, key, page.Entries[0], limit)
+	case answer.Failure != nil && !isErased:
+		return Record{}, fmt.Errorf("%w: only an agent that has not answered may have the value of version %s: %w",
+			register.ErrUnavailable, text, answer.Failure)
 	}
-	return s.openArchivedVersion(ctx, id, key, page.Entries[0], limit)
+	return Record{}, ErrVersionNotKept
 }

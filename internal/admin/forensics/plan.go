@@ -3,6 +3,7 @@ package forensics
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -26,6 +27,7 @@ const (
 type suspicion struct {
 	clientID string
 	adminID  string
+	since    time.Time // earlier versions are not to be reverted
 	// actions has the action of each listed version, by its text.
 	actions         map[string]Action
 	hasAnnouncement bool
@@ -41,6 +43,16 @@ func newConflict(reason string) plan { return plan{outcome: OutcomeConflict, rea
 
 func (s suspicion) isListed(entry records.HistoryEntry) bool {
 	return s.actions[entry.Version.String()] != ""
+}
+
+// removeEarlierVersions applies the servers' times. An archive that lacks a version's time lists it
+// at the time of its confirmation, which is only an upper bound.
+func (s suspicion) removeEarlierVersions(entries []records.HistoryEntry) {
+	for _, entry := range entries {
+		if !entry.Time.IsZero() && entry.Time.Before(s.since) {
+			delete(s.actions, entry.Version.String())
+		}
+	}
 }
 
 // formatRevertActor names the restored version, which is empty for a deletion.
@@ -78,7 +90,7 @@ func (s suspicion) isSolelyByClient(entry records.HistoryEntry) bool {
 	return isVerified && !entry.Time.IsZero() && hasKnownAuthors && !hasOtherAuthor && !entry.HasOmittedAuthors
 }
 
-// planRevert restores a version only if all later ones are the client's alone. found has every
+// planRevert restores a version only if all later ones are the client's alone, or rewrites of those. found has every
 // listed version and, unless its Next is zero, an unlisted one below them.
 func (s suspicion) planRevert(current wire.Version, found records.History) plan {
 	entries := found.Entries
@@ -89,8 +101,12 @@ func (s suspicion) planRevert(current wire.Version, found records.History) plan 
 		return newConflict("the client has announced a change, which another client's version may include")
 	}
 	ownCount := 0
-	for ownCount < len(entries) && s.isSolelyByClient(entries[ownCount]) {
-		ownCount++
+	for index, entry := range entries {
+		if s.isSolelyByClient(entry) {
+			ownCount = index + 1
+		} else if !entry.IsRewrite || s.isListed(entry) {
+			break
+		}
 	}
 	own, earlier := entries[:ownCount], entries[ownCount:]
 	if len(earlier) > 0 && s.isListed(earlier[0]) {
@@ -119,6 +135,27 @@ func (s suspicion) planRevert(current wire.Version, found records.History) plan 
 		return newConflict("the archives have no earlier value")
 	case result.outcome == OutcomeRestored && result.target.Effect != records.EffectApplied:
 		return newConflict("the earlier version may not have taken effect")
+	case !hasEverySuccessor(entries[:min(ownCount+1, len(entries))], current, found):
+		return newConflict("the earlier version precedes the archives' coverage, so another write may have followed it")
 	}
 	return result
+}
+
+// hasEverySuccessor reports whether entries provably have every version that has taken effect since the last of them.
+func hasEverySuccessor(entries []records.HistoryEntry, current wire.Version, found records.History) bool {
+	linked := current
+	for _, entry := range entries {
+		hasLaterGap := slices.ContainsFunc(found.Gaps, func(gap history.Interval) bool { return gap.To.After(entry.Time) })
+		isCovered := !found.Since.IsZero() && !entry.Time.Before(found.Since) && !hasLaterGap
+		if entry.Version != linked && !isCovered {
+			continue
+		}
+		if entry.Version == entries[len(entries)-1].Version {
+			return true
+		}
+		if entry.Effect == records.EffectApplied {
+			linked = entry.Base
+		}
+	}
+	return false
 }

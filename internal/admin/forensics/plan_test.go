@@ -29,6 +29,19 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 		"later gap": {OutcomeConflict, func(_, _ *records.HistoryEntry, found *records.History, _ *suspicion) {
 			found.Gaps = []history.Interval{{To: writtenAt.Add(time.Second)}}
 		}},
+		"0.6 archive-2: earlier version precedes the coverage": {OutcomeConflict, func(_, earlier *records.HistoryEntry, found *records.History, _ *suspicion) {
+			earlier.Time = found.Since.Add(-time.Second)
+		}},
+		"linked version precedes the coverage": {OutcomeRestored, func(own, earlier *records.HistoryEntry, found *records.History, _ *suspicion) {
+			earlier.Time = found.Since.Add(-time.Second)
+			own.Base = earlier.Version
+		}},
+		"0.6 user-2: later rewrite": {OutcomeRestored, func(own, _ *records.HistoryEntry, found *records.History, s *suspicion) {
+			rewrite := records.HistoryEntry{Version: own.Version, Effect: records.EffectApplied, Writer: "importer", IsRewrite: true}
+			own.Version = wire.Version{Counter: 1, Sequence: 1}
+			s.actions = map[string]Action{own.Version.String(): ActionWrite}
+			found.Entries = append([]records.HistoryEntry{rewrite}, found.Entries...)
+		}},
 		"batch with another's patch": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) {
 			own.Authors = append(own.Authors, records.Author{Client: "ward"})
 		}},
@@ -56,7 +69,7 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 			own.Authors = []records.Author{{Client: "admin", Actor: s.formatRevertActor("")}}
 		}},
 	} {
-		var found records.History
+		found := records.History{Since: writtenAt.Add(-time.Hour)}
 		for index, writer := range []string{"stolen", "ward"} {
 			found.Entries = append(found.Entries, records.HistoryEntry{
 				Version: wire.Version{Counter: uint64(2 - index)}, Time: writtenAt, Effect: records.EffectApplied,

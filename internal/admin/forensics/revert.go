@@ -90,7 +90,7 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	for _, row := range changes.Rows {
 		s, isKnown := suspicions[row.Record]
 		if !isKnown {
-			s = suspicion{clientID: options.ClientID, adminID: store.GetClientID(), actions: map[string]Action{}}
+			s = suspicion{clientID: options.ClientID, adminID: store.GetClientID(), since: options.Since, actions: map[string]Action{}}
 		}
 		if row.Action == ActionAnnouncement {
 			s.hasAnnouncement = true
@@ -114,6 +114,7 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	if err := plans.Wait(); err != nil {
 		return RevertReport{}, err
 	}
+	steps = slices.DeleteFunc(steps, func(planned *step) bool { return planned == nil })
 	err = executeSteps(ctx, steps, func(ctx context.Context, next *step) error {
 		if options.IsDryRun {
 			return nil
@@ -128,6 +129,7 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	return report, err
 }
 
+// planStep returns nil if all listed versions of the record precede s.since.
 func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion) (*step, error) {
 	// The write's condition is a version from before the history, so the plan has seen every version that the write replaces.
 	current, err := store.ReadByID(ctx, id)
@@ -137,6 +139,10 @@ func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s sus
 	found, err := readSuspectHistory(ctx, store, id, s)
 	if err != nil {
 		return nil, err
+	}
+	s.removeEarlierVersions(found.Entries)
+	if len(s.actions) == 0 && !s.hasAnnouncement {
+		return nil, nil
 	}
 	p := s.planRevert(current.Version, found)
 	planned := &step{
@@ -191,6 +197,7 @@ func readSuspectHistory(ctx context.Context, store *records.Store, id wire.Recor
 		}
 		whole.Entries = append(whole.Entries, found.Entries...)
 		whole.Gaps = append(whole.Gaps, found.Gaps...)
+		whole.Since = slices.MaxFunc([]time.Time{whole.Since, found.Since}, time.Time.Compare)
 		whole.Next = found.Next
 		for _, entry := range found.Entries {
 			if s.isListed(entry) {

@@ -71,7 +71,7 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 	case request.Kind == wire.KindStore && !request.Version.ETag().IsZero():
 		store := &storeResponder{next: responder, journal: j, clientID: sender.ID, record: request.Record, version: request.Version}
 		switch {
-		case request.IsReplaced:
+		case request.IsReplaced && !request.IsOriginal:
 			store.event = wire.EventReplaced
 		case request.IsOriginal:
 			store.event = wire.EventOriginal

@@ -68,3 +68,20 @@ func TestJournalReturnsItsLatestEntriesFromAnyOffset(t *testing.T) {
 		t.Errorf("the pages end at offset %d, expected %d", offset, entryCount)
 	}
 }
+
+type discardingResponder struct{}
+
+func (discardingResponder) Respond(*wire.Reply) {}
+
+// 0.6 promises-3, archive-15
+func TestReplacedValueThatItsWriterHasTriedToStoreIsAnOriginal(t *testing.T) {
+	for isOriginal, expected := range map[bool]wire.JournalEvent{false: wire.EventReplaced, true: wire.EventOriginal} {
+		var journal Journal
+		start := journal.ReadPage(wire.JournalCursor{}).Start
+		request := wire.Request{Kind: wire.KindStore, Version: wire.Version{Counter: 1}, IsReplaced: true, IsOriginal: isOriginal}
+		journal.RecordRequest(access.Principal{ID: "ward"}, &request, discardingResponder{}).Respond(&wire.Reply{Status: wire.StatusOK})
+		if entries := journal.ReadPage(start).Entries; len(entries) != 1 || entries[0].Event != expected {
+			t.Errorf("with IsOriginal = %v the entries are %+v, expected the event %v", isOriginal, entries, expected)
+		}
+	}
+}

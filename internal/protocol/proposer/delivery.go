@@ -35,6 +35,7 @@ func (c *call) deliverValue(result *Result, own *proposal, replacement register.
 
 func (c *call) sendReplacedValue(p *proposal) error {
 	options := register.StoreOptions{Version: p.etag, Value: p.effect.Stored, IsReplaced: true, Epoch: c.epoch}
+	options.IsOriginal = p == c.open // The call has tried to store p, so no history may call it unreadable.
 	_, err := runStep(c, c.env.Store, options)
 	return err
 }
