@@ -17,7 +17,8 @@ import (
 // At most one result is ever stored, that of the last call, so change should have no
 // other effect. If change returns an error, Update stores nothing and returns that error. Should it
 // wrap an outcome that is false of this call, such as another record's ErrNotFound, the result matches
-// everything in it except that outcome.
+// everything in it except that outcome. Like a write, such a call ensures that no earlier failed write
+// replaces the value that change has seen. It returns ErrUnavailable instead if it cannot.
 //
 // For an incomplete list, Update returns ErrIncomplete without calling change. Patch and PutIf can edit such a list.
 //

@@ -16,9 +16,13 @@ import (
 // FenceRecord returns the record's version after an empty ballot, which keeps its value.
 // Every write that was sent before the call has then taken effect, or never will.
 func (s *Store) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
+	return s.FenceRecordByID(ctx, s.keyring.GetRecordID(key))
+}
+
+// FenceRecordByID is FenceRecord for a caller that does not know the key.
+func (s *Store) FenceRecordByID(ctx context.Context, id wire.RecordID) (wire.Version, error) {
 	env, cancel := s.newEnvironment(ctx)
 	defer cancel()
-	id := s.keyring.GetRecordID(key)
 	if err := env.requireBallots(id); err != nil {
 		return wire.Version{}, err
 	}

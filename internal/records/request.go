@@ -57,7 +57,8 @@ type (
 	// Patch applies a JSON Patch. Without a Condition, one version may include the patches of many callers.
 	Patch struct{ Text []byte }
 	// Update stores the result of Func, which is called again if another write intervenes.
-	// Only the result of the last call can take effect. An error of Func ends the write.
+	// Only the result of the last call can take effect. An error of Func ends the write, after an empty ballot.
+	// So the caller may report success for it: no earlier failed write can replace the value that Func has seen.
 	Update struct {
 		Func func(current Record) (envelope.Plaintext, error)
 	}

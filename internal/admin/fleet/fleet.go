@@ -92,6 +92,10 @@ func (p Publication) publishToHost(ctx context.Context, store *records.Store, ce
 func ensureRecord(
 	ctx context.Context, store *records.Store, key string, isCurrent func([]byte) bool, encodeDocument func() ([]byte, error),
 ) (hasWritten bool, err error) {
+	// An interrupted write could otherwise still replace the document that this call accepts or stores.
+	if _, err := store.FenceRecord(ctx, key); err != nil {
+		return false, fmt.Errorf("write %s: %w", key, err)
+	}
 	document, err := readDocument(ctx, store, key)
 	if err != nil || isCurrent(document) {
 		return false, err

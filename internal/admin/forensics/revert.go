@@ -105,7 +105,13 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	plans.SetLimit(concurrency)
 	for index, id := range ids {
 		plans.Go(func() (err error) {
-			if steps[index], err = planStep(planCtx, store, id, suspicions[id]); err != nil {
+			if !options.IsDryRun { // An unfinished write of the client could replace a value that the plan keeps.
+				_, err = store.FenceRecordByID(planCtx, id)
+			}
+			if err == nil {
+				steps[index], err = planStep(planCtx, store, id, suspicions[id])
+			}
+			if err != nil {
 				return fmt.Errorf("record %v: %w", id, err)
 			}
 			return nil

@@ -21,10 +21,12 @@ func Write(env Environment, request Request) (Result, error) {
 		switch {
 		case err == nil:
 			return result, nil
-		case c.mayTakeEffect() || errors.Is(err, ErrEntryEvicted):
+		case c.mayTakeEffect():
 			return Result{}, register.SetOutcome(register.ErrOutcomeUnknown, err)
-		case errors.As(err, &failedChange):
+		case errors.As(err, &failedChange): // It may wrap any error of another call.
 			return Result{}, failedChange.error
+		case errors.Is(err, ErrEntryEvicted):
+			return Result{}, register.SetOutcome(register.ErrOutcomeUnknown, err)
 		case !errors.Is(err, register.ErrGenerationChanged):
 			return Result{}, register.SetOutcome(register.ErrUnavailable, err)
 		}

@@ -1,6 +1,8 @@
 package proposer
 
 import (
+	"errors"
+
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 )
@@ -51,10 +53,20 @@ func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttabl
 		}
 		return p.getResult(), nil
 	}
-	if prepared.IsBaseStable || c.request.IsUnconditional {
+	if (prepared.IsBaseStable || c.request.IsUnconditional) && !c.mayConfirmBase(p, err) {
 		return conclude(prepared.Base)
 	}
 	return c.storeBase(prepared, conclude)
+}
+
+// mayConfirmBase takes a result of evaluateBatch that has no value, and reports whether the caller may treat it as a
+// successful write. A stable base does not suffice then: a later ballot can still adopt a failed write above it.
+func (c *call) mayConfirmBase(p *proposal, err error) bool {
+	if err == nil {
+		return p.effect.Outcome.IsSuccess()
+	}
+	// The application's function has only an error to say that the record needs no change.
+	return !errors.Is(err, register.ErrUnavailable) && c.request.NeedsStableBase
 }
 
 // countFreeIDs returns the number of further requests without an anchor that table can retain.

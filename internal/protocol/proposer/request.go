@@ -38,6 +38,7 @@ type Request struct {
 
 	// NeedsStableBase passes Change only versions that a read could have returned. That can cost
 	// a round trip under contention, and is for a Change that shows its argument to the application.
+	// Write returns an error of such a Change only after an empty ballot, unless it wraps register.ErrUnavailable.
 	NeedsStableBase bool
 	// RaisesHorizon makes the outcome of every earlier request unknown unless the request table has its entry.
 	// A restore sets it after a recovery that may have lost entries.

@@ -23,12 +23,16 @@ type pagingRound struct {
 	endsAt     time.Duration
 	// boundAtRetry is the read's bound at the last call of takeProgress.
 	boundAtRetry wire.Version
+	// advanced are the members that have sent a further page since that call.
+	advanced quorum.Set
 }
 
 // takeProgress reports whether paging has moved the bound since the last call. A retry would then only add load.
-func (p *pagingRound) takeProgress(bound wire.Version) bool {
-	hasProgress := p.hasStarted && bound != p.boundAtRetry
+// Byzantine members can lower the bound without end by excluding each other's inventions, so b+1 must have sent pages.
+func (p *pagingRound) takeProgress(bound wire.Version, thresholds quorum.Thresholds) bool {
+	hasProgress := p.hasStarted && bound != p.boundAtRetry && p.advanced.Len() >= thresholds.Vouch
 	p.boundAtRetry = bound
+	p.advanced = 0
 	return hasProgress
 }
 

@@ -134,3 +134,38 @@ func TestFollowUpExcludesNothing(t *testing.T) {
 	f.sendFollowUp(makeReport(1, 3), 2)
 	f.checkDone(false)
 }
+
+// makeEndlessPage lists invented versions below cursor. Members with different offsets exclude each other's versions.
+func makeEndlessPage(cursor, committed wire.Version, offset uint64) wire.Reply {
+	counter := uint64(1 << 40)
+	if !cursor.IsZero() && cursor != wire.MaxVersion {
+		counter = (cursor.Counter - 2) &^ 1
+	}
+	reply := wire.Reply{IsTruncated: true, Committed: committed}
+	for index := range uint64(wire.PageSize) {
+		reply.Versions = slices.Insert(reply.Versions, 0, makeEdit(counter-2*index+offset, 2))
+	}
+	return reply
+}
+
+// 0.6 ballots-1 and core-8. Members 0 and 1 lie, and only four correct members have promised the ballot.
+func TestEndlessPagesDoNotProlongAPrepare(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{})
+	base := makeEdit(1, 1)
+	for range 100 {
+		for _, m := range slices.Clone(f.unanswered) {
+			reply := makePromise(3, base)
+			switch {
+			case m.member < 2:
+				reply = attachPromise(makeEndlessPage(m.Cursor, base, uint64(m.member)), reply.Promise)
+			case m.member >= 6:
+				reply = makePromise(2, base)
+			}
+			f.answer(m.Kind, reply, m.member)
+		}
+		f.tick()
+	}
+	if f.checkDone(true); prepare.Result().IsPromised {
+		t.Errorf("result is %+v, expected a failed attempt", prepare.Result())
+	}
+}

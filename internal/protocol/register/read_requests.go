@@ -191,7 +191,7 @@ func (r *Read) selectMembers(eligible quorum.Set, count int) (selected quorum.Se
 // period can remove the versions that the reports named, so a read may need newer reports.
 // It returns false, and does nothing, while the read is making progress.
 func (r *Read) prepareRetry() bool {
-	if r.paging.takeProgress(r.bound) || (r.hasBound && (r.countAllowedProviders() <= 0 || r.awaitsLargeValue())) {
+	if r.paging.takeProgress(r.bound, r.thresholds) || (r.hasBound && (r.countAllowedProviders() <= 0 || r.awaitsLargeValue())) {
 		return false
 	}
 	r.asked, r.valueProviders, r.isRetried = r.awaited, 0, true

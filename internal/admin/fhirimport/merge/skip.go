@@ -16,7 +16,8 @@ func skipList(input Input, detail string) Result {
 	m.revertSteps()
 	m.recordSteps(input.Ledger.Rows, nil)
 	m.reportSkippedList(detail)
-	m.result.NeedsMark = detail == DetailTooLarge && m.isPatientList() && !m.provenance.IsIncomplete(m.Name)
+	// A present mark is written too, because an interrupted write that clears it could otherwise still take effect.
+	m.result.NeedsMark = detail == DetailTooLarge && m.isPatientList()
 	return m.result
 }
 
