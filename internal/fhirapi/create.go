@@ -78,9 +78,9 @@ func (c *creation) Apply(list *List, now time.Time) ([]byte, Result, error) {
 		}
 	}
 	fullURL := ownBaseURL + "/" + c.target.Type + "/" + c.target.ID
-	references := list.newStoredReferences(&entry{stored: new(fhir.Entry), fullURL: fullURL})
+	references := list.newStoredReferences(&entry{stored: fhir.NewEntry(fullURL, nil), fullURL: fullURL})
 	resource := encodeResource(c.target.Type, c.target.ID, mergeMeta(nil, c.members), now, getContent(c.members))
-	if err := references.checkMedications(resource); err != nil {
+	if err := references.checkMedications(c.members); err != nil {
 		return nil, Result{}, err
 	}
 	stored := fhir.NewEntry(fullURL, replaceReferences(resource, references.convertToStored))

@@ -2,7 +2,6 @@ package fhirapi
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -30,8 +29,8 @@ func (l *List) convertToID(resourceType, identity string) string {
 
 // getBaseURL returns the URL against which the entry's relative references resolve, or "".
 func (e *entry) getBaseURL() string {
-	if e.baseURL == "" { // A mapped Patient has further segments in its fullUrl, but not in its source's URL.
-		e.baseURL = fhir.ParseReference(cmp.Or(e.stored.GetSourceURL(), e.fullURL)).BaseURL
+	if e.baseURL == "" {
+		e.baseURL = e.stored.GetBaseURL()
 	}
 	return e.baseURL
 }
@@ -49,12 +48,11 @@ func (l *List) convertToServed(e *entry, reference string) string {
 	if !hasServedID(targetType) {
 		return ""
 	}
-	baseURL := cmp.Or(target.BaseURL, e.getBaseURL())
-	identity := baseURL + "/" + string(target.Name)
+	identity := fhir.ResolveReference(e.getBaseURL(), reference)
 	switch {
-	case baseURL == ownBaseURL:
+	case strings.HasPrefix(identity, ownBaseURL+"/"):
 		return strings.TrimPrefix(reference, ownBaseURL+"/")
-	case baseURL == "":
+	case identity == "":
 		if entries := l.findEntriesByName(target.Name); len(entries) == 1 {
 			return targetType + "/" + entries[0].id
 		} else if len(entries) > 1 {
@@ -85,21 +83,25 @@ func (l *List) findEntriesByName(name fhir.Name) []*entry {
 
 // storedReferences gives the references that a client sends for one entry their stored form.
 type storedReferences struct {
-	baseURL string
+	list  *List
+	entry *entry
 	// byServedText has the entry's current references, and a reference to each entry of the list that is no Medication.
 	byServedText map[string]string
 }
 
 func (l *List) newStoredReferences(e *entry) storedReferences {
-	references := storedReferences{baseURL: e.getBaseURL(), byServedText: map[string]string{}}
+	references := storedReferences{list: l, entry: e, byServedText: map[string]string{}}
 	for _, other := range l.entries {
-		if other.resourceType == medicationType { // see checkMedications
+		if other.resourceType == medicationType || other.fullURL == "" { // see checkMedications and convertToStored
 			continue
 		}
-		served := other.resourceType + "/" + other.id
-		forms := []string{string(other.getName()), other.fullURL}
-		if index := slices.IndexFunc(forms, func(form string) bool { return l.convertToServed(e, form) == served }); index >= 0 {
-			references.byServedText[served] = forms[index]
+		// Without a base URL, the target of a relative reference would depend on the list's other entries.
+		stored := other.fullURL
+		if name := string(other.getName()); fhir.ResolveReference(e.getBaseURL(), name) == stored {
+			stored = name
+		}
+		if served := other.resourceType + "/" + other.id; l.convertToServed(e, stored) == served {
+			references.byServedText[served] = stored
 		}
 	}
 	replaceReferences(e.stored.GetResource(), func(stored string) string {
@@ -115,20 +117,49 @@ func (r storedReferences) convertToStored(served string) string {
 		return stored
 	}
 	// A relative reference would name a resource of the entry's source.
-	if target := fhir.ParseReference(served); target.BaseURL == "" && r.baseURL != ownBaseURL && hasServedID(target.Name.GetType()) {
+	target := fhir.ParseReference(served)
+	if target.BaseURL == "" && r.entry.getBaseURL() != ownBaseURL && hasServedID(target.Name.GetType()) {
 		return ownBaseURL + "/" + served
 	}
 	return served
 }
 
 // checkMedications refuses a new reference to a Medication of this server. Its source can change or delete it,
-// which would change the drug that the client has stated.
-func (r storedReferences) checkMedications(resource []byte) error {
-	for _, reference := range fhir.ListMedicationReferences(resource) {
-		if _, isKnown := r.byServedText[reference.Text]; !isKnown && (reference.IsLocal || reference.IsRequired) {
+// which would change the drug that the client has stated. It also refuses the loss of a contained drug.
+func (r storedReferences) checkMedications(sent rawjson.Object) error {
+	for _, reference := range fhir.ListMedicationReferences(sent.Append(nil)) {
+		_, isKnown := r.byServedText[reference.Text]
+		isServed := r.list.convertToServed(r.entry, reference.Text) != ""
+		if !isKnown && (isServed || reference.IsLocal || reference.IsRequired) {
 			return newError(ErrInvalidResource, "the reference %.128q is new, and an import could change the Medication that it names; "+
 				"use medicationCodeableConcept or a contained Medication", reference.Text)
 		}
 	}
+	previouslyMissing := listMissingContainedDrugs(r.entry.members)
+	for reference := range listMissingContainedDrugs(sent) {
+		if !previouslyMissing[reference] {
+			return newError(ErrInvalidResource, "the reference %.128q names a drug that contained lacks", reference)
+		}
+	}
 	return nil
+}
+
+// listMissingContainedDrugs returns the references of the form #ID that name no contained drug or ingredient.
+func listMissingContainedDrugs(members rawjson.Object) map[string]bool {
+	containedTypes := map[string]string{}
+	for _, value := range members.CollectValues("contained") {
+		resource := rawjson.SplitObject(value)
+		containedTypes["#"+resource.GetString("id")] = resource.GetString("resourceType")
+	}
+	isMissing := map[string]bool{}
+	for _, path := range []string{"medicationReference.reference", "contained.ingredient.itemReference.reference"} {
+		for _, value := range members.CollectValues(path) {
+			reference := rawjson.DecodeString(value)
+			isDrug := containedTypes[reference] == medicationType || containedTypes[reference] == "Substance"
+			if strings.HasPrefix(reference, "#") && !isDrug {
+				isMissing[reference] = true
+			}
+		}
+	}
+	return isMissing
 }

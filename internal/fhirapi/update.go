@@ -89,7 +89,7 @@ func (u *update) validateChange(served rawjson.Object, references storedReferenc
 		return newError(ErrInvalidResource, "the patient is %.128q, but an update cannot change it; "+
 			"mark this resource as entered-in-error, and create another", subject)
 	}
-	return references.checkMedications(u.members.Append(nil))
+	return references.checkMedications(u.members)
 }
 
 // isSameValue reports whether sent is what a client makes of served without editing it. As in import, that includes

@@ -42,7 +42,7 @@ func appendMedicationReferences(references []MedicationReference, name string, v
 			target = parseMedicationReference(text)
 		}
 		isLocal := target.Name.IsMedication() && target.BaseURL == ""
-		isDrug := target.Name.IsMedication() && slices.Contains(drugMembers, name)
+		isDrug := target.Name.IsMedication() && (slices.Contains(drugMembers, name) || IsSourceURL(text))
 		if isLocal || isDrug || name == medicationMember && text != "" && !strings.HasPrefix(text, "#") {
 			references = append(references, MedicationReference{text, target.Name, isLocal, isRequired})
 		}

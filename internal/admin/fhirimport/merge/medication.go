@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -31,7 +32,10 @@ func (m *merger) mergeMedications() {
 	search := &referenceSearch{merger: m, isReferenced: map[fhir.Name]bool{}, isMerged: map[fhir.Name]bool{}}
 	search.includeReferences(slices.DeleteFunc(slices.Clone(m.bundle.Entries), func(entry *fhir.Entry) bool {
 		name := m.getEntryName(entry)
-		return m.entries.removed[entry] || name == "" || name.IsMedication()
+		if name == "" { // Another source's entry can name this source's Medication only by an absolute reference.
+			return !bytes.Contains(entry.GetResource(), []byte(fhir.FormatFullURL(m.Name, "")))
+		}
+		return m.entries.removed[entry] || name.IsMedication()
 	}))
 	slices.Sort(search.missing)
 	for _, target := range slices.Compact(search.missing) {
@@ -94,18 +98,27 @@ type referenceSearch struct {
 // includeReferences merges the Medications that the source's resources among entries reference, and then their ingredients.
 func (s *referenceSearch) includeReferences(entries []*fhir.Entry) {
 	hasNewReference, isRequired := map[fhir.Name]bool{}, map[fhir.Name]bool{}
+	addReference := func(reference fhir.MedicationReference, isNew bool) {
+		hasNewReference[reference.Target] = hasNewReference[reference.Target] || isNew
+		isRequired[reference.Target] = isRequired[reference.Target] || reference.IsRequired
+	}
 	for _, entry := range entries {
 		owner := s.getEntryName(entry)
 		for _, reference := range fhir.ListMedicationReferences(entry.GetResource()) {
 			name := reference.Target
+			fullURL := fhir.ResolveReference(entry.GetBaseURL(), reference.Text)
+			isOwnURL := fullURL == fhir.FormatFullURL(s.Name, name)
 			switch {
-			case s.bases[owner].IsZero() && entry.HasForeignURL() && s.hasClientEntry(name):
+			case !isOwnURL && s.namesOtherWritersEntry(entry, reference, fullURL):
+			case !isOwnURL && s.bases[owner].IsZero() && fhir.IsSourceURL(fullURL): // That source reports its absence.
 			case s.bases[owner].IsZero():
-				s.keepReference(reference)
-			case reference.IsLocal || name.IsMedication() && !owner.IsMedication() && s.rows[owner].RunNumber == 0 && !s.isWritten(owner):
+				for _, ingredient := range s.keepReference(reference) {
+					addReference(ingredient, false)
+				}
+			case isOwnURL, reference.IsLocal,
+				name.IsMedication() && !owner.IsMedication() && s.rows[owner].RunNumber == 0 && !s.isWritten(owner):
 				// The releases that numbered no runs stored absolute references to the source's own Medications.
-				hasNewReference[name] = hasNewReference[name] || s.isWritten(owner)
-				isRequired[name] = isRequired[name] || reference.IsRequired
+				addReference(reference, s.isWritten(owner))
 			case reference.IsRequired:
 				s.missing = append(s.missing, reference.Text)
 			}
@@ -129,10 +142,13 @@ func (s *referenceSearch) includeReferences(entries []*fhir.Entry) {
 	}
 }
 
-// hasClientEntry reports whether the list has a client's own resource called name, with a fullUrl of its own.
-func (m *merger) hasClientEntry(name fhir.Name) bool {
-	return slices.ContainsFunc(m.entries.unmarked, func(entry *fhir.Entry) bool {
-		return entry.HasForeignURL() && entry.GetDescription().Name == name && !hasVersion(entry, m.listOwnVersions(name)...)
+// namesOtherWritersEntry reports whether reference, which is in entry and resolves to fullURL, names a resource of a client or
+// of another source. fullURL is not one of the source's, but a client may have replaced the fullUrl of the source's resource.
+func (m *merger) namesOtherWritersEntry(entry *fhir.Entry, reference fhir.MedicationReference, fullURL string) bool {
+	resolvesByName := entry.HasForeignURL() && reference.IsLocal
+	return m.entries.byFullURL[fullURL] != nil || slices.ContainsFunc(m.entries.unmarked, func(other *fhir.Entry) bool {
+		isTarget := other.GetFullURL() == fullURL || (resolvesByName && other.GetDescription().Name == reference.Target)
+		return isTarget && other.HasForeignURL() && !hasVersion(other, m.listOwnVersions(reference.Target)...)
 	})
 }
 
@@ -145,12 +161,13 @@ func (m *merger) hasLaterReference(step Step) bool {
 	})
 }
 
-// keepReference keeps a Medication that a client's entry references, and its ingredients, if the list has had it.
-func (s *referenceSearch) keepReference(reference fhir.MedicationReference) {
+// keepReference keeps a Medication that a client's entry references, if the list has had it.
+// The caller must include the returned ingredients.
+func (s *referenceSearch) keepReference(reference fhir.MedicationReference) (ingredients []fhir.MedicationReference) {
 	name := reference.Target
 	if len(s.rows[name].History) == 0 && s.bases[name].IsZero() {
 		s.isReferenced[name] = true
-		return
+		return nil
 	}
 	if s.IsUndo {
 		s.refreshMedication(name)
@@ -162,12 +179,15 @@ func (s *referenceSearch) keepReference(reference fhir.MedicationReference) {
 	if change.Text == nil && reference.IsRequired && s.rows[name].State.Digest.IsZero() {
 		s.missing = append(s.missing, string(name))
 	}
-	if !s.isReferenced[name] {
-		s.isReferenced[name] = true
-		for _, ingredient := range fhir.ListMedicationReferences(change.Text) {
-			s.keepReference(ingredient)
+	s.isReferenced[name] = true
+	for _, ingredient := range fhir.ListMedicationReferences(change.Text) {
+		if ingredient.IsLocal {
+			ingredients = append(ingredients, ingredient)
+		} else if ingredient.IsRequired {
+			s.missing = append(s.missing, ingredient.Text)
 		}
 	}
+	return ingredients
 }
 
 // includeMedication merges a Medication that an entry of the source references. hasNewReference

@@ -1,0 +1,62 @@
+package fhirapi
+
+import (
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+)
+
+// 0.6 fhir-1
+func TestStoredReferenceDoesNotDependOnOtherEntries(t *testing.T) {
+	for _, targetSource := range []string{"north", ""} {
+		own := `{"fullUrl":"urn:uuid:a",` + formatPrescription("", "own", "#a")[1:]
+		record := newRecord(own, formatPrescription(targetSource, "1", "#a"))
+		target := "MedicationRequest/" + collectStrings(getPrescription(t, record, 1), "id")[0]
+		_, err := updateResource(t, &record, getPrescription(t, record, 0),
+			`"intent"`, `"priorPrescription":{"reference":"`+target+`"},"intent"`)
+		requireError(t, err, nil)
+
+		bundle := fhir.ParseBundle(record.Value)
+		bundle.Entries[1] = fhir.ParseBundle(newRecord(collidingEntries[1]).Value).Entries[0]
+		record.Value = bundle.Encode()
+		reference := collectStrings(getPrescription(t, record, 0), "priorPrescription.reference")[0]
+		if resource, err := readReference(t, record, reference); err == nil {
+			t.Errorf("the reference to the prescription of %q now resolves to south's %s", targetSource, resource.JSON)
+		}
+	}
+}
+
+// 0.6 fhir-1
+func TestNewAbsoluteReferenceToAMedicationIsRefused(t *testing.T) {
+	const clientURL = "https://clinic.example/Medication/1"
+	record := newRecord(collidingEntries[3], `{"fullUrl":"`+clientURL+`",`+formatEntry("", "Medication/1", `"code":{"text":"a"}`)[1:])
+	for url, expected := range map[string]error{
+		fhir.FormatFullURL("north", "Medication/1"): ErrInvalidResource,
+		fhir.FormatFullURL("south", "Medication/1"): ErrInvalidResource,
+		ownBaseURL + "/Medication/1":                ErrInvalidResource,
+		clientURL:                                   ErrInvalidResource,
+		"https://formulary.example/Medication/1":    nil,
+	} {
+		body := strings.Replace(newPrescription, `CodeableConcept":{"text"`, `Reference":{"reference":"`+url+`","display"`, 1)
+		_, err := createResource(t, &record, body, url)
+		requireError(t, err, expected)
+	}
+}
+
+// 0.6 reports-9
+func TestWriteLeavesNoReferenceToAMissingContainedMedication(t *testing.T) {
+	const contained = `"contained":[{"resourceType":"Medication","id":"drug","code":{"text":"warfarin"}}],`
+	defective := formatPrescription("north", "1", "#drug")
+	record := newRecord(strings.Replace(defective, `"status"`, contained+`"status"`, 1))
+	served := getPrescription(t, record, 0)
+	for _, edit := range [][]string{{contained, ""}, {`"id":"drug"`, `"id":"other"`}, {"#drug", "#other"}, {`"Medication"`, `"Device"`}} {
+		_, err := updateResource(t, &record, served, edit...)
+		requireError(t, err, ErrInvalidResource, "contained")
+		_, err = createResource(t, &record, strings.Replace(string(served), edit[0], edit[1], 1), "1")
+		requireError(t, err, ErrInvalidResource, "contained")
+	}
+	record = newRecord(defective)
+	_, err := updateResource(t, &record, getPrescription(t, record, 0), "active", "stopped")
+	requireError(t, err, nil)
+}
