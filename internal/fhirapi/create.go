@@ -1,7 +1,9 @@
 package fhirapi
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,19 +11,31 @@ import (
 	"pickett.example/maskstore/internal/rawjson"
 )
 
-type creation struct {
-	target    Target
-	members   rawjson.Object
-	condition *Search // of If-None-Exist, or nil
+// repetitionMinutes is the time for which a create without a request ID repeats an equal one.
+const repetitionMinutes = 15
+
+// Sender says which creates with equal bodies are copies of one request.
+type Sender struct {
+	RequestID string // may be empty
+	TokenName string
 }
 
-// ParseCreation returns the Write that adds the resource in body to its patient's list. ifNoneExist has the values of
-// that header. The new id depends only on requestID and body, so their repetition finds the first one's resource.
-func ParseCreation(resourceType string, body []byte, ifNoneExist []string, requestID string) (Write, error) {
+type creation struct {
+	list      ListName
+	members   rawjson.Object
+	condition *Search // of If-None-Exist, or nil
+	// identity is the same in all copies. The new id derives from it, so that a copy finds the first one's resource.
+	identity     string
+	hasRequestID bool
+}
+
+// ParseCreation returns the Write that adds the resource in body to its patient's list. ifNoneExist has the values of that header.
+func ParseCreation(resourceType string, body []byte, ifNoneExist []string, sender Sender) (Write, error) {
 	members, err := parseResource(resourceType, body)
 	if err != nil {
 		return nil, err
 	}
+	members = slices.DeleteFunc(members, func(m rawjson.Member) bool { return m.Name == "id" })
 	if err := validateResource(resourceType, members, nil); err != nil {
 		return nil, err
 	}
@@ -29,11 +43,14 @@ func ParseCreation(resourceType string, body []byte, ifNoneExist []string, reque
 	if err != nil {
 		return nil, err
 	}
-	list := ListName{patientID, resourceType}
-	id := list.formatID(resourceType, fmt.Sprintf("%q %s", requestID, body))
-	c := &creation{target: Target{List: list, Type: resourceType, ID: id}, members: members}
+	c := &creation{list: ListName{patientID, resourceType}, members: members, hasRequestID: sender.RequestID != ""}
+	if c.hasRequestID {
+		c.identity = fmt.Sprintf("%q %s", sender.RequestID, body)
+	} else {
+		c.identity = fmt.Sprintf("token %q %x", sender.TokenName, sha256.Sum256(body))
+	}
 	if ifNoneExist != nil {
-		if c.condition, err = parseCondition(list, strings.Join(ifNoneExist, "&")); err != nil {
+		if c.condition, err = parseCondition(c.list, strings.Join(ifNoneExist, "&"), members); err != nil {
 			return nil, fmt.Errorf("If-None-Exist: %w", err)
 		}
 	}
@@ -41,7 +58,7 @@ func ParseCreation(resourceType string, body []byte, ifNoneExist []string, reque
 }
 
 // parseCondition returns the search of If-None-Exist, which covers only list. Some clients put a URL before the query.
-func parseCondition(list ListName, text string) (*Search, error) {
+func parseCondition(list ListName, text string, members rawjson.Object) (*Search, error) {
 	if prefix, rawQuery, hasPrefix := strings.Cut(text, "?"); hasPrefix && !strings.Contains(prefix, "=") {
 		if prefix != "" && !strings.HasSuffix("/"+prefix, "/"+list.Type) {
 			return nil, newError(ErrInvalidRequest, "the search is of %.128q, expected %s", prefix, list.Type)
@@ -54,18 +71,47 @@ func parseCondition(list ListName, text string) (*Search, error) {
 	}
 	query.Add("patient", list.PatientID)
 	search, err := ParseSearch(list.Type, query)
-	if err == nil && len(search.criteria)+len(search.idSets) == 0 {
-		// Any other allergy of the patient would count as this one, and the caller would take it for stored.
-		err = newError(ErrInvalidRequest, "the search is %.128q, expected a parameter such as identifier or code", text)
+	if err != nil {
+		return nil, err
 	}
-	return search, err
+	if len(search.criteria) == 0 || slices.ContainsFunc(search.criteria, criterion.matchesWholeSystem) {
+		// Any other allergy of the patient would count as this one, and the caller would take it for stored.
+		return nil, newError(ErrInvalidRequest, "the search is %.128q, expected a parameter such as identifier or code, with a value", text)
+	}
+	if len(search.idSets) > 0 || !search.matchesCriteria(members) {
+		// A repetition would not find the resource, and whatever the search finds would be another one.
+		return nil, newError(ErrInvalidRequest, "the resource does not match the search %.128q; "+
+			"percent-encode its values in UTF-8, and put a backslash before a comma that is part of one", text)
+	}
+	return search, nil
 }
 
-func (c *creation) ListName() ListName { return c.target.List }
+func (c *creation) ListName() ListName { return c.list }
+
+// formatID returns the id of the resource if it is created at the time now.
+func (c *creation) formatID(now time.Time) string {
+	if c.hasRequestID {
+		return c.list.formatID(c.list.Type, c.identity)
+	}
+	return c.list.formatID(c.list.Type, fmt.Sprintf("%s %d", c.identity, now.Truncate(time.Minute).Unix()))
+}
+
+// findEarlierCopy returns the entry that another copy of c has added, or nil. That copy's gateway may have a later time than now.
+func (c *creation) findEarlierCopy(list *List, now time.Time) *entry {
+	isCopyID := map[string]bool{c.formatID(now): true}
+	for offset := -repetitionMinutes; !c.hasRequestID && offset <= repetitionMinutes; offset++ {
+		isCopyID[c.formatID(now.Add(time.Duration(offset)*time.Minute))] = true
+	}
+	if index := slices.IndexFunc(list.entries, func(e *entry) bool { return isCopyID[e.id] }); index >= 0 {
+		return list.entries[index]
+	}
+	return nil
+}
 
 func (c *creation) Apply(list *List, now time.Time) ([]byte, Result, error) {
-	if e, err := list.findEntry(c.target); err == nil {
-		return nil, Result{Resource: list.renderResource(e), IsCreated: true}, nil
+	earlier := c.findEarlierCopy(list, now)
+	if earlier != nil && c.hasRequestID {
+		return nil, Result{Resource: list.renderResource(earlier), IsCreated: true}, nil
 	}
 	if c.condition != nil {
 		switch matches := list.findMatches(c.condition); {
@@ -77,15 +123,39 @@ func (c *creation) Apply(list *List, now time.Time) ([]byte, Result, error) {
 			return nil, Result{}, newError(ErrIncompleteList, "one of them may match If-None-Exist")
 		}
 	}
-	fullURL := ownBaseURL + "/" + c.target.Type + "/" + c.target.ID
-	references := list.newStoredReferences(&entry{stored: fhir.NewEntry(fullURL, nil), fullURL: fullURL})
-	resource := encodeResource(c.target.Type, c.target.ID, mergeMeta(nil, c.members), now, getContent(c.members))
-	if err := references.checkMedications(c.members); err != nil {
+	if earlier != nil {
+		return c.repeatResult(list, earlier, now)
+	}
+	stored, err := c.encodeEntry(list, c.formatID(now), now)
+	if err != nil {
 		return nil, Result{}, err
 	}
-	stored := fhir.NewEntry(fullURL, replaceReferences(resource, references.convertToStored))
 	list.bundle.Entries = append(list.bundle.Entries, stored)
 	value, result, err := list.encodeChange(stored)
 	result.IsCreated = true
 	return value, result, err
+}
+
+// repeatResult is Apply for a create without a request ID, after an equal one has added earlier. If that has
+// been edited, as by stopping an order, the create may be a new order, which a success would silently drop.
+func (c *creation) repeatResult(list *List, earlier *entry, now time.Time) ([]byte, Result, error) {
+	stored, err := c.encodeEntry(list, earlier.id, now)
+	if err != nil {
+		return nil, Result{}, err
+	}
+	if stored.GetDescription().Digest.Content != earlier.stored.GetDescription().Digest.Content {
+		return nil, Result{}, newError(ErrRepeatedCreation, "it added %s/%s, which has been edited since; "+
+			"to add another within %d minutes, send a new Idempotency-Key", c.list.Type, earlier.id, repetitionMinutes)
+	}
+	return nil, Result{Resource: list.renderResource(earlier), IsCreated: true}, nil
+}
+
+func (c *creation) encodeEntry(list *List, id string, now time.Time) (*fhir.Entry, error) {
+	fullURL := ownBaseURL + "/" + c.list.Type + "/" + id
+	references := list.newStoredReferences(newEntry(fhir.NewEntry(fullURL, nil)))
+	if err := references.checkMedications(c.members); err != nil {
+		return nil, err
+	}
+	resource := encodeResource(c.list.Type, id, mergeMeta(nil, c.members), now, getContent(c.members))
+	return fhir.NewEntry(fullURL, replaceReferences(resource, references.convertToStored)), nil
 }

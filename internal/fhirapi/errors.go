@@ -7,16 +7,17 @@ import (
 
 // Every error of this package wraps one of these. Its text is for the caller of the API, and may quote patient data.
 var (
-	ErrInvalidRequest  = errors.New("invalid request")
-	ErrNotSupported    = errors.New("not supported")
-	ErrInvalidResource = errors.New("invalid resource")
-	ErrNotFound        = errors.New("resource not found")
-	ErrUnknownPatient  = errors.New("unknown patient")
-	ErrIncompleteList  = errors.New("the list lacks resources that an import could not store")
-	ErrInvalidList     = errors.New("the stored list is invalid")
-	ErrMultipleMatches = errors.New("several resources match")
-	ErrVersionRequired = errors.New("an update must name the version that it replaces")
-	ErrVersionConflict = errors.New("the resource has changed")
+	ErrInvalidRequest   = errors.New("invalid request")
+	ErrNotSupported     = errors.New("not supported")
+	ErrInvalidResource  = errors.New("invalid resource")
+	ErrNotFound         = errors.New("resource not found")
+	ErrUnknownPatient   = errors.New("unknown patient")
+	ErrIncompleteList   = errors.New("the list lacks resources that an import could not store")
+	ErrInvalidList      = errors.New("the stored list is invalid")
+	ErrMultipleMatches  = errors.New("several resources match")
+	ErrRepeatedCreation = errors.New("an equal create has recently taken effect")
+	ErrVersionRequired  = errors.New("an update must name the version that it replaces")
+	ErrVersionConflict  = errors.New("the resource has changed")
 )
 
 func newError(kind error, format string, arguments ...any) error {

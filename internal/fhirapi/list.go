@@ -6,10 +6,7 @@ package fhirapi
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/rawjson"
@@ -32,6 +29,7 @@ type List struct {
 	// entriesByIdentity has several entries for one identity only if a client of the records has repeated it.
 	entriesByIdentity map[string][]*entry
 	entriesByName     map[fhir.Name][]*entry // see findEntriesByName
+	replacedVersions  []string               // see getVersionID
 }
 
 type entry struct {
@@ -41,6 +39,19 @@ type entry struct {
 	fullURL      string
 	id           string // as served
 	baseURL      string // see getBaseURL
+}
+
+func newEntry(stored *fhir.Entry) *entry {
+	members := rawjson.SplitObject(stored.GetResource())
+	return &entry{stored: stored, members: members, resourceType: members.GetString("resourceType"), fullURL: stored.GetFullURL()}
+}
+
+// getIdentity returns the text from which the served id derives.
+func (e *entry) getIdentity() string {
+	if e.fullURL != "" {
+		return e.fullURL
+	}
+	return string(e.getName())
 }
 
 // getName returns the type and the stored id. Like import, it names a resource without an id by its content.
@@ -65,38 +76,34 @@ func ParseList(name ListName, record Record) (*List, error) {
 func newList(name ListName, bundle *fhir.Bundle, isIncomplete bool) (*List, error) {
 	l := &List{name: name, isIncomplete: isIncomplete, bundle: bundle, entriesByIdentity: map[string][]*entry{}}
 	for index, stored := range bundle.Entries {
-		e := &entry{stored: stored, members: rawjson.SplitObject(stored.GetResource()), fullURL: stored.GetFullURL()}
-		e.resourceType = e.members.GetString("resourceType")
+		e := newEntry(stored)
 		if !fhir.IsValidType(e.resourceType) {
 			return nil, newError(ErrInvalidList, "entry[%d] of the record %s has no resource with a resourceType", index, name.Key())
 		}
 		if e.resourceType == name.Type || e.resourceType == medicationType {
-			identity := e.fullURL
-			if identity == "" {
-				identity = string(e.getName())
-			}
+			identity := e.getIdentity()
 			l.entries = append(l.entries, e)
 			l.entriesByIdentity[identity] = append(l.entriesByIdentity[identity], e)
 		}
 	}
+	l.replacedVersions = parseReplacedVersions(bundle)
 	l.assignIDs()
 	return l, nil
 }
 
 func (l *List) assignIDs() {
 	for identity, entries := range l.entriesByIdentity {
-		for index, e := range entries {
-			if len(entries) == 1 {
-				e.id = l.convertToID(e.resourceType, identity)
-			} else { // None gets the id that references have, which could otherwise resolve to the wrong drug.
-				e.id = l.name.formatID(e.resourceType, fmt.Sprintf("%s#%d", identity, index))
-			}
+		if len(entries) == 1 {
+			entries[0].id = l.convertToID(entries[0].resourceType, identity)
+		} else {
+			l.assignDuplicateIDs(identity, entries)
 		}
 	}
-	// Each source of a chart has its own Patient, and import has checked that they are one person.
-	if index := slices.IndexFunc(l.entries, func(e *entry) bool { return e.resourceType == patientType }); index >= 0 {
-		l.entries = l.entries[index : index+1]
-		l.entries[0].id = l.name.PatientID
+	if l.name.Type != patientType {
+		return
+	}
+	if patients := slices.DeleteFunc(slices.Clone(l.entries), func(e *entry) bool { return e.resourceType != patientType }); len(patients) > 0 {
+		l.entries = []*entry{l.combinePatients(patients)}
 	}
 }
 
@@ -139,20 +146,18 @@ func (l *List) findEntry(target Target) (*entry, error) {
 	if l.isIncomplete {
 		return nil, newError(ErrIncompleteList, "%s/%s may be one of them", target.Type, target.ID)
 	}
-	return nil, newError(ErrNotFound, "the store has no %s/%s", target.Type, target.ID)
+	return nil, newError(ErrNotFound, "the chart of Patient/%s has no %s/%s; the target of a reference may be in another chart",
+		l.name.PatientID, target.Type, target.ID)
 }
 
-// getVersionID depends only on the entry, so that edits of a list's other entries cause no conflict.
-func (e *entry) getVersionID() string { return fmt.Sprintf("%016x", xxh3.Hash(e.stored.GetResource())) }
-
 func (l *List) renderResource(e *entry) Resource {
-	return Resource{Type: e.resourceType, ID: e.id, VersionID: e.getVersionID(), JSON: l.appendResource(nil, e)}
+	return Resource{Type: e.resourceType, ID: e.id, VersionID: l.getVersionID(e), JSON: l.appendResource(nil, e)}
 }
 
 // appendResource appends the stored resource with its served id, version and references. All other values keep their bytes.
 func (l *List) appendResource(text []byte, e *entry) []byte {
 	meta := rawjson.SplitObject(e.members.GetValue("meta"))
-	meta.SetValue("versionId", rawjson.QuoteString(e.getVersionID()))
+	meta.SetValue("versionId", rawjson.QuoteString(l.getVersionID(e)))
 	text = meta.Append(appendStrings(text, `{"resourceType":"`, e.resourceType, `","id":"`, e.id, `","meta":`))
 	convert := func(reference string) string { return cmp.Or(l.convertToServed(e, reference), reference) }
 	for _, member := range e.members {

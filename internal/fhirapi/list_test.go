@@ -140,14 +140,6 @@ func TestReferenceResolvesInAnotherListOfTheSameSource(t *testing.T) {
 	requireStrings(t, condition.JSON, "language", "south")
 }
 
-func TestChartHasOnePatient(t *testing.T) {
-	record := newRecord(formatEntry("north", "Patient/7", `"language":"north"`), formatEntry("south", "Patient/7", `"language":"south"`))
-	patient, err := readReference(t, record, "Patient/7")
-	requireError(t, err, nil)
-	requireStrings(t, patient.JSON, "language", "north")
-	requireStrings(t, runSearch(t, record, "Patient?_id=7"), "entry.resource.id", "7")
-}
-
 func TestIncompleteListSaysSo(t *testing.T) {
 	record := newRecord()
 	_, err := readReference(t, record, "Condition/7.0123456789abcdef")

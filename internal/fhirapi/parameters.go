@@ -129,3 +129,13 @@ func (c criterion) matchesElement(element jsontext.Value) bool {
 func (c criterion) matchesCode(system, code string) bool {
 	return c.tokens[token{code: code}] || c.tokens[token{system, code, true}] || c.tokens[token{system, "", true}]
 }
+
+// matchesWholeSystem reports whether a token is SYSTEM|, which is also what a caller with an unset variable sends.
+func (c criterion) matchesWholeSystem() bool {
+	for t := range c.tokens {
+		if t.code == "" {
+			return true
+		}
+	}
+	return false
+}

@@ -12,8 +12,13 @@ import (
 // a reference that a client has added. It is part of the stored format. Import does not take it for a source's.
 const ownBaseURL = "https://gateway.maskstore.invalid/fhir"
 
+const (
+	referenceMember = "reference"
+	historySegment  = "/_history/"
+)
+
 func replaceReferences(text []byte, replace func(reference string) string) []byte {
-	return rawjson.ReplaceMemberStrings(text, "reference", replace)
+	return rawjson.ReplaceMemberStrings(text, referenceMember, replace)
 }
 
 // convertToID returns the served id of the resource whose fullUrl, or else whose stored name, is identity.
@@ -61,6 +66,8 @@ func (l *List) convertToServed(e *entry, reference string) string {
 		identity = string(target.Name)
 	case target.BaseURL != "" && !fhir.IsSourceURL(identity) && l.entriesByIdentity[identity] == nil:
 		return "" // The target is on another server.
+	case targetType == l.name.Type && l.entriesByIdentity[identity] == nil && !l.isIncomplete:
+		return identity // The target may be in another chart, so an id of this one would falsely read as absent.
 	}
 	return targetType + "/" + l.name.formatID(targetType, identity)
 }
@@ -105,7 +112,12 @@ func (l *List) newStoredReferences(e *entry) storedReferences {
 		}
 	}
 	replaceReferences(e.stored.GetResource(), func(stored string) string {
-		references.byServedText[cmp.Or(l.convertToServed(e, stored), stored)] = stored
+		served := cmp.Or(l.convertToServed(e, stored), stored)
+		form := stored
+		if !strings.Contains(served, historySegment) { // A new reference names the current version.
+			form, _, _ = strings.Cut(stored, historySegment)
+		}
+		references.byServedText[served] = cmp.Or(references.byServedText[served], form)
 		return stored
 	})
 	return references

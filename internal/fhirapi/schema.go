@@ -35,6 +35,7 @@ var (
 		"active on-hold cancelled completed entered-in-error stopped draft unknown")
 	prescriptionIntents = newValueSet(coreSystems+"CodeSystem/medicationrequest-intent",
 		"proposal plan order original-order reflex-order filler-order instance-order option")
+	timeUnits = newValueSet("http://unitsofmeasure.org", "s min h d wk mo a")
 )
 
 // bindings has the value sets by TYPE.ELEMENT.
@@ -50,6 +51,9 @@ var bindings = map[string]valueSet{
 	"MedicationRequest.priority":            newValueSet(coreSystems+"request-priority", "routine urgent asap stat"),
 	"MedicationRequest.status":              prescriptionStatuses,
 	"Reaction.severity":                     newValueSet(coreSystems+"reaction-event-severity", "mild moderate severe"),
+	"Repeat.dayOfWeek":                      newValueSet(coreSystems+"days-of-week", "mon tue wed thu fri sat sun"),
+	"Repeat.durationUnit":                   timeUnits,
+	"Repeat.periodUnit":                     timeUnits,
 }
 
 const (
@@ -93,9 +97,9 @@ var definitions = map[string]string{
 		doseAndRate:DoseAndRate* maxDosePerPeriod:Ratio maxDosePerAdministration:Quantity maxDosePerLifetime:Quantity`,
 	"DoseAndRate": "type:CodeableConcept dose:Range|Quantity rate:Ratio|Range|Quantity",
 	"Timing":      "event:dateTime* repeat:Repeat code:CodeableConcept",
-	"Repeat": `bounds:Duration|Range|Period count:unsignedInt countMax:unsignedInt duration:decimal durationMax:decimal
-		durationUnit:string frequency:unsignedInt frequencyMax:unsignedInt period:decimal periodMax:decimal periodUnit:string
-		dayOfWeek:string* timeOfDay:string* when:string* offset:unsignedInt`,
+	"Repeat": `bounds:Duration|Range|Period count:positiveInt countMax:positiveInt duration:decimal durationMax:decimal
+		durationUnit:string frequency:positiveInt frequencyMax:positiveInt period:decimal periodMax:decimal periodUnit:string
+		dayOfWeek:string* timeOfDay:time* when:string* offset:unsignedInt`,
 
 	"Age":             quantity,
 	"Annotation":      "author:Reference|string time:dateTime text:string!",

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 const (
@@ -143,9 +144,13 @@ func (l *List) findMatches(s *Search) (matches []*entry) {
 		if e.resourceType != s.List.Type || lacksID {
 			continue
 		}
-		if !slices.ContainsFunc(s.criteria, func(c criterion) bool { return !c.matchesResource(e.members) }) {
+		if s.matchesCriteria(e.members) {
 			matches = append(matches, e)
 		}
 	}
 	return matches
+}
+
+func (s *Search) matchesCriteria(members rawjson.Object) bool {
+	return !slices.ContainsFunc(s.criteria, func(c criterion) bool { return !c.matchesResource(members) })
 }

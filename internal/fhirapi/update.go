@@ -1,12 +1,9 @@
 package fhirapi
 
 import (
-	"bytes"
 	"regexp"
 	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json/jsontext"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/rawjson"
@@ -15,9 +12,10 @@ import (
 var entityTagPattern = regexp.MustCompile(`^(?:W/)?"([^"]+)"$`)
 
 type update struct {
-	target    Target
-	members   rawjson.Object
-	versionID string // that the caller has read
+	target           Target
+	members          rawjson.Object
+	versionID        string // that the caller has read
+	preservesNumbers bool   // see editMerger
 }
 
 // ParseUpdate returns the Write that replaces the resource of target with body. ifMatch has the values of that header.
@@ -41,7 +39,7 @@ func ParseUpdate(target Target, body []byte, ifMatch []string) (Write, error) {
 	if versionID == "" {
 		return nil, newError(ErrVersionRequired, "keep the meta.versionId of the resource that you have read, or send its ETag in If-Match")
 	}
-	return &update{target: target, members: members, versionID: versionID}, nil
+	return &update{target: target, members: members, versionID: versionID, preservesNumbers: fhir.HasPaddedNumber(body)}, nil
 }
 
 func (u *update) ListName() ListName { return u.target.List }
@@ -53,56 +51,42 @@ func (u *update) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	}
 	current := list.renderResource(e)
 	served := rawjson.SplitObject(current.JSON)
-	meta := mergeMeta(e.members, u.members)
-	hasSameMeta := isSameValue(mergeMeta(e.members, nil).Append(nil), meta.Append(nil))
-	if hasSameMeta && isSameValue(getContent(served).Append(nil), getContent(u.members).Append(nil)) {
+	references := list.newStoredReferences(e)
+	merger := editMerger{preservesNumbers: u.preservesNumbers, convertReference: keepReference}
+	sent, _ := merger.mergeObjects(served, served, u.members)
+	storedMeta := mergeMeta(e.members, nil)
+	meta, isMetaEdited := merger.mergeObjects(storedMeta, storedMeta, mergeMeta(e.members, sent))
+	merger.convertReference = references.convertToStored
+	content, isContentEdited := merger.mergeObjects(getContent(e.members), getContent(served), getContent(sent))
+	if !isMetaEdited && !isContentEdited {
 		return nil, Result{Resource: current}, nil
 	}
 	if u.versionID != current.VersionID {
 		return nil, Result{}, newError(ErrVersionConflict, "its version is %q, not %.64q; read it again", current.VersionID, u.versionID)
 	}
-	references := list.newStoredReferences(e)
-	if err := u.validateChange(served, references); err != nil {
+	if err := u.validateChange(served, sent, references); err != nil {
 		return nil, Result{}, err
 	}
-	content := getContent(u.members)
-	for index, member := range content {
-		if isSameValue(served.GetValue(member.Name), member.Value) {
-			content[index].Value = e.members.GetValue(member.Name)
-		} else {
-			content[index].Value = replaceReferences(member.Value, references.convertToStored)
-		}
-	}
+	list.addReplacedVersion(current.VersionID)
+	list.preserveDuplicateID(e)
 	resource := encodeResource(e.resourceType, e.selectStoredID(), meta, e.selectUpdateTime(now), content)
 	e.stored.SetResource(resource, fhir.ParseDescription(resource))
 	return list.encodeChange(e.stored)
 }
 
-func (u *update) validateChange(served rawjson.Object, references storedReferences) error {
-	if err := validateResource(u.target.Type, u.members, served); err != nil {
+// validateChange requires that the unedited values of sent have the bytes of served.
+func (u *update) validateChange(served, sent rawjson.Object, references storedReferences) error {
+	if err := validateResource(u.target.Type, sent, served); err != nil {
 		return err
 	}
 	getSubject := func(members rawjson.Object) string {
 		return rawjson.SplitObject(members.GetValue(getSubjectMember(u.target.Type))).GetString("reference")
 	}
-	if subject := getSubject(u.members); subject != getSubject(served) && subject != patientType+"/"+u.target.List.PatientID {
+	if subject := getSubject(sent); subject != getSubject(served) && subject != patientType+"/"+u.target.List.PatientID {
 		return newError(ErrInvalidResource, "the patient is %.128q, but an update cannot change it; "+
 			"mark this resource as entered-in-error, and create another", subject)
 	}
-	return references.checkMedications(u.members)
-}
-
-// isSameValue reports whether sent is what a client makes of served without editing it. As in import, that includes
-// JavaScript's 0.5 for 0.50, but not the reverse.
-func isSameValue(served, sent jsontext.Value) bool {
-	if served == nil || bytes.Equal(served, sent) {
-		return served != nil
-	}
-	describe := func(value jsontext.Value) fhir.Digest {
-		return fhir.ParseDescription(rawjson.Object{{Name: "value", Value: value}}.Append(nil)).Digest
-	}
-	before, after := describe(served), describe(sent)
-	return before.HasSameContent(after) || (before.Content == after.Content && !fhir.HasPaddedNumber(sent))
+	return references.checkMedications(sent)
 }
 
 // selectStoredID keeps the source's id. An entry that only its content has identified gets that name as its id,
@@ -117,8 +101,7 @@ func (e *entry) selectStoredID() string {
 // selectUpdateTime makes lastUpdated increase whatever the gateways' clocks say. So an edit that restores earlier
 // content has a new version, which a late copy of an earlier update does not match.
 func (e *entry) selectUpdateTime(now time.Time) time.Time {
-	previous, err := fhir.ParseTime(rawjson.SplitObject(e.members.GetValue("meta")).GetString("lastUpdated"))
-	if earliest := previous.Add(time.Millisecond); err == nil && earliest.After(now) {
+	if earliest := e.getLastUpdated().Add(time.Millisecond); earliest.After(now) {
 		return earliest
 	}
 	return now

@@ -72,7 +72,7 @@ func validateObject(path, dataType string, members, previous rawjson.Object) err
 	elements := schema[dataType]
 	for _, member := range members {
 		previousValue := previous.GetValue(member.Name)
-		if isSameValue(previousValue, member.Value) {
+		if bytes.Equal(previousValue, member.Value) {
 			continue
 		}
 		name, isExtension := strings.CutPrefix(member.Name, "_") // That member has the extensions of a primitive value.
@@ -127,12 +127,9 @@ func (e element) validateMember(path string, value, previous jsontext.Value, all
 		return fmt.Errorf("%s is %.64s, expected a non-empty array", path, value)
 	}
 	previousItems := rawjson.SplitArray(previous)
-	for index, item := range items {
-		var previousItem jsontext.Value
-		if index < len(previousItems) {
-			previousItem = previousItems[index]
-		}
-		if isSameValue(previousItem, item) || (allowsNull && item.Kind() == 'n') {
+	for index, previousIndex := range alignElements(previousItems, items) {
+		item, previousItem := items[index], getElement(previousItems, previousIndex)
+		if bytes.Equal(previousItem, item) || (allowsNull && item.Kind() == 'n') {
 			continue
 		}
 		if err := e.validateValue(fmt.Sprintf("%s[%d]", path, index), item, previousItem); err != nil {
@@ -190,6 +187,13 @@ func checkPrimitive(dataType string, value jsontext.Value) (expected string) {
 		expected = "an integer of 0 or more"
 		_, err := strconv.ParseUint(string(value), 10, 31)
 		isValid = err == nil
+	case "positiveInt":
+		expected = "an integer of 1 or more"
+		number, err := strconv.ParseUint(string(value), 10, 31)
+		isValid = err == nil && number > 0
+	case "time":
+		expected = "a time of day such as 14:05:00"
+		isValid = timePattern.MatchString(rawjson.DecodeString(value))
 	case "dateTime":
 		expected = "a date or time such as 2027, 2027-01, 2027-01-31 or 2027-01-31T14:05:00-05:00"
 		isValid = isDateTime(rawjson.DecodeString(value))
@@ -203,10 +207,18 @@ func checkPrimitive(dataType string, value jsontext.Value) (expected string) {
 	return expected
 }
 
-var dateTimePattern = regexp.MustCompile(`^\d{4}(-\d\d(-\d\d(T\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d))?)?)?$`)
+const (
+	timeSyntax = `([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?`
+	zoneSyntax = `(Z|[+-]((0\d|1[0-3]):[0-5]\d|14:00))`
+)
+
+var (
+	timePattern     = regexp.MustCompile(`^` + timeSyntax + `$`)
+	dateTimePattern = regexp.MustCompile(`^\d{4}(-\d\d(-\d\d(T` + timeSyntax + zoneSyntax + `)?)?)?$`)
+)
 
 func isDateTime(text string) bool {
 	const firstInstant = "0001-01-01T00:00:00Z"
 	_, err := fhir.ParseTime(text + firstInstant[min(len(text), len(firstInstant)):])
-	return err == nil && dateTimePattern.MatchString(text)
+	return err == nil && dateTimePattern.MatchString(text) && !strings.HasPrefix(text, "0000")
 }

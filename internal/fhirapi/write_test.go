@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/rawjson"
 )
 
@@ -19,7 +20,11 @@ const (
 
 // applyWrite stores the result of write in record. Its clock stands still.
 func applyWrite(t *testing.T, record *Record, write Write) (Result, error) {
-	value, result, err := write.Apply(parseList(t, write.ListName(), *record), time.Unix(1e9, 0))
+	return applyWriteAt(t, record, write, time.Unix(1e9, 0))
+}
+
+func applyWriteAt(t *testing.T, record *Record, write Write, now time.Time) (Result, error) {
+	value, result, err := write.Apply(parseList(t, write.ListName(), *record), now)
 	if value != nil {
 		record.Value = value
 		record.Exists = true
@@ -32,7 +37,7 @@ func createResource(t *testing.T, record *Record, body, requestID string, ifNone
 	if strings.Contains(body, prescriptions.Type) {
 		resourceType = prescriptions.Type
 	}
-	write, err := ParseCreation(resourceType, []byte(body), ifNoneExist, requestID)
+	write, err := ParseCreation(resourceType, []byte(body), ifNoneExist, Sender{RequestID: requestID})
 	if err != nil {
 		return Result{}, err
 	}
@@ -70,6 +75,8 @@ func TestUpdateChangesOnlyWhatTheClientHasEdited(t *testing.T) {
 	result, err := updateResource(t, &record, served, append(reformatting, "active", "stopped")...)
 	requireError(t, err, nil)
 	expected := strings.Replace(original, `]},"status":"active"`, `],"lastUpdated":"2001-09-09T01:46:40.000Z"},"status":"stopped"`, 1)
+	expected = strings.Replace(expected, `"entry"`, `"meta":{"extension":[{"url":"urn:maskstore:replaced-versions","valueString":"`+
+		collectStrings(served, "meta.versionId")[0]+`"}]},"entry"`, 1)
 	if string(record.Value) != expected {
 		t.Fatalf("the list is %s, expected %s", record.Value, expected)
 	}
@@ -198,6 +205,8 @@ var invalidMembers = map[string]string{
 	`"reaction":[{"severity":"mild"}]`:                         "lacks the required element manifestation",
 	`"recordedDate":"2027-02-30"`:                              "expected a date",
 	`"recordedDate":"2027-02-01T10:00:00"`:                     "expected a date",
+	`"recordedDate":"0000"`:                                    "expected a date",
+	`"recordedDate":"2027-02-01T10:00:00+23:00"`:               "expected a date",
 	`"onsetString":"2020","onsetDateTime":"2020"`:              "expected one of them",
 	`"onsetAge":{"value":"3"}`:                                 "expected a number",
 	`"meta":{"tag":[{"code":"SUBSETTED"}]}`:                    "SUBSETTED",
@@ -220,6 +229,18 @@ func TestInvalidCreatesAreRefused(t *testing.T) {
 	}
 }
 
+func TestTimingOfADosageIsValidated(t *testing.T) {
+	for members, expected := range map[string]error{
+		`"periodUnit":"d","frequency":1,"timeOfDay":["08:00:00"],"dayOfWeek":["mon"]`: nil,
+		`"periodUnit":"day"`:    ErrInvalidResource,
+		`"frequency":0`:         ErrInvalidResource,
+		`"timeOfDay":["25:99"]`: ErrInvalidResource,
+	} {
+		_, err := createResource(t, new(Record), `{"id":null,"dosageInstruction":[{"timing":{"repeat":{`+members+"}}}],"+newPrescription[1:], "1")
+		requireError(t, err, expected)
+	}
+}
+
 func FuzzCreatedResourceIsServedAsSent(f *testing.F) {
 	f.Add("\uFEFF" + newPrescription + "\r\n")
 	f.Add(`{"id":"x","recordedDate":"2016-12-31T23:59:60.5+01:00","category":["food",null],"_category":[null,{"id":"a"}],` +
@@ -236,8 +257,11 @@ func FuzzCreatedResourceIsServedAsSent(f *testing.F) {
 		read, err := readReference(t, record, result.Resource.Type+"/"+result.Resource.ID)
 		requireError(t, err, nil)
 		sent := getContent(rawjson.SplitObject([]byte(strings.TrimPrefix(body, "\uFEFF")))).Append(nil)
-		if !json.Valid(read.JSON) || !isSameValue(sent, getContent(rawjson.SplitObject(read.JSON)).Append(nil)) {
+		served := getContent(rawjson.SplitObject(read.JSON)).Append(nil)
+		if !json.Valid(read.JSON) || !describeValue(sent).HasSameContent(describeValue(served)) {
 			t.Errorf("the resource is served as %s", read.JSON)
 		}
 	})
 }
+
+func describeValue(text []byte) fhir.Digest { return fhir.ParseDescription(text).Digest }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"mime"
@@ -179,8 +178,8 @@ func (c *call) parseFHIRWrite(request fhirapi.Request, body []byte) (fhirapi.Wri
 	if refusal != nil {
 		return nil, refusal
 	}
-	requestID = cmp.Or(removeQuotes(requestID), rand.Text())
-	change, err := fhirapi.ParseCreation(request.Target.Type, body, c.request.Header["If-None-Exist"], requestID)
+	sender := fhirapi.Sender{RequestID: removeQuotes(requestID), TokenName: c.client}
+	change, err := fhirapi.ParseCreation(request.Target.Type, body, c.request.Header["If-None-Exist"], sender)
 	return change, convertError(err)
 }
 

@@ -15,17 +15,18 @@ import (
 
 // fhirProblems has the problem for each kind of error of package fhirapi.
 var fhirProblems = map[error]problem{
-	fhirapi.ErrInvalidRequest:  problemInvalidRequest,
-	fhirapi.ErrNotSupported:    problemNotSupported,
-	fhirapi.ErrInvalidResource: problemInvalidResource,
-	fhirapi.ErrNotFound:        problemNotFound,
-	fhirapi.ErrUnknownPatient:  problemUnknownPatient,
-	fhirapi.ErrIncompleteList:  problemIncompleteList,
-	fhirapi.ErrInvalidList:     problemInvalidList,
-	fhirapi.ErrMultipleMatches: problemMultipleMatches,
-	fhirapi.ErrVersionRequired: problemVersionRequired,
-	fhirapi.ErrVersionConflict: problemPreconditionFailed,
-	errUnchanged:               problemNotModified,
+	fhirapi.ErrInvalidRequest:   problemInvalidRequest,
+	fhirapi.ErrNotSupported:     problemNotSupported,
+	fhirapi.ErrInvalidResource:  problemInvalidResource,
+	fhirapi.ErrNotFound:         problemNotFound,
+	fhirapi.ErrUnknownPatient:   problemUnknownPatient,
+	fhirapi.ErrIncompleteList:   problemIncompleteList,
+	fhirapi.ErrInvalidList:      problemInvalidList,
+	fhirapi.ErrMultipleMatches:  problemMultipleMatches,
+	fhirapi.ErrRepeatedCreation: problemRepeatedCreate,
+	fhirapi.ErrVersionRequired:  problemVersionRequired,
+	fhirapi.ErrVersionConflict:  problemPreconditionFailed,
+	errUnchanged:                problemNotModified,
 }
 
 // The problems that only the FHIR API has.
@@ -35,6 +36,7 @@ var (
 	problemUnknownPatient  = newProblem(http.StatusNotFound, "unknown_patient")
 	problemNotAcceptable   = newProblem(http.StatusNotAcceptable, "not_acceptable")
 	problemInvalidList     = newProblem(http.StatusConflict, "invalid_list")
+	problemRepeatedCreate  = newProblem(http.StatusConflict, "repeated_create")
 	problemMultipleMatches = newProblem(http.StatusPreconditionFailed, "multiple_matches")
 	problemInvalidResource = newProblem(http.StatusUnprocessableEntity, "invalid_resource")
 	problemVersionRequired = newProblem(http.StatusPreconditionRequired, "version_required")
@@ -64,6 +66,7 @@ var issueTypes = map[string]string{
 	problemUnsupportedMediaType.Code: "not-supported",
 	problemIncompleteList.Code:       "incomplete",
 	problemInvalidList.Code:          "processing",
+	problemRepeatedCreate.Code:       "duplicate",
 	problemMultipleMatches.Code:      "multiple-matches",
 	problemPreconditionFailed.Code:   "conflict",
 	problemVersionRequired.Code:      "required",

@@ -87,14 +87,15 @@ func TestFHIRCreateReadAndUpdate(t *testing.T) {
 }
 
 func TestConcurrentFHIRCreates(t *testing.T) {
-	for expectedTotal, headers := range map[string][][]string{
-		`"total":1,`: {{"If-None-Exist", "code=peanut"}, {idempotencyKeyHeader, "1"}},
-		`"total":8,`: {nil},
+	for expectedTotal, headerFormats := range map[string][][2]string{
+		`"total":1,`: {{"If-None-Exist", "code=peanut"}, {idempotencyKeyHeader, "1"}, {idempotencyKeyHeader, ""}},
+		`"total":8,`: {{idempotencyKeyHeader, "INDEX"}},
 	} {
-		for _, header := range headers {
+		for _, headerFormat := range headerFormats {
 			f := newFHIRFixture(t)
 			var group sync.WaitGroup
-			for range 8 {
+			for index := range 8 {
+				header := []string{headerFormat[0], strings.ReplaceAll(headerFormat[1], "INDEX", fmt.Sprint(index))}
 				group.Go(func() {
 					if response := f.sendFHIR(http.MethodPost, "AllergyIntolerance", peanutAllergy, header...); response.Code > 201 {
 						t.Errorf("a create with %q got %s", header, response.Body)
@@ -105,6 +106,18 @@ func TestConcurrentFHIRCreates(t *testing.T) {
 			requireFHIRBody(t, f.sendFHIR(http.MethodGet, "AllergyIntolerance?patient=7", ""), http.StatusOK, expectedTotal)
 		}
 	}
+}
+
+// 0.6 user-12
+func TestFHIRCreateIsRepeatedOnlyByItsOwnToken(t *testing.T) {
+	f := newFHIRFixture(t)
+	created := f.sendFHIR(http.MethodPost, "AllergyIntolerance", peanutAllergy)
+	requireFHIRBody(t, f.sendFHIR(http.MethodPost, "AllergyIntolerance", peanutAllergy), http.StatusCreated, created.Body.String())
+	path := strings.TrimPrefix(created.Header().Get("Location"), "http://example.com/fhir/")
+	requireFHIRBody(t, f.sendFHIR(http.MethodPut, path, strings.Replace(created.Body.String(), "peanut", "walnut", 1)), http.StatusOK)
+	requireOutcome(t, f.sendFHIR(http.MethodPost, "AllergyIntolerance", peanutAllergy), 409, "repeated_create")
+	requireFHIRBody(t, f.sendFHIR(http.MethodPost, "AllergyIntolerance", peanutAllergy, "Authorization", "Bearer "+otherToken), 201)
+	requireFHIRBody(t, f.sendFHIR(http.MethodGet, "AllergyIntolerance?patient=7", ""), http.StatusOK, `"total":2,`)
 }
 
 func TestFHIRFailureIsNeverAnEmptyResult(t *testing.T) {

@@ -550,6 +550,7 @@ components:
         - not_acceptable
         - invalid_list
         - multiple_matches
+        - repeated_create
         - invalid_resource
         - version_required
     Problem:

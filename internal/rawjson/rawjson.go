@@ -89,6 +89,18 @@ func (o Object) AppendMembers(text []byte) []byte {
 	return text
 }
 
+// JoinArray returns the JSON array of elements.
+func JoinArray(elements []jsontext.Value) jsontext.Value {
+	text := []byte{'['}
+	for index, element := range elements {
+		if index > 0 {
+			text = append(text, ',')
+		}
+		text = append(text, element...)
+	}
+	return append(text, ']')
+}
+
 // QuoteString returns text as a JSON string.
 func QuoteString(text string) jsontext.Value {
 	quoted, _ := jsontext.AppendQuote(nil, text) // text comes from valid JSON, and so is UTF-8

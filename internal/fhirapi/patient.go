@@ -1,0 +1,103 @@
+package fhirapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/rawjson"
+)
+
+// Each source of a chart has its own Patient, and import has checked that they are one person. The API has one id for them.
+
+// combinePatients returns the entry that the API serves for patients. Its resource is the one that reports a death, or else
+// the newest. That contains each differing one, and links to it.
+func (l *List) combinePatients(patients []*entry) *entry {
+	for _, e := range patients {
+		e.id = l.name.PatientID
+	}
+	if len(patients) == 1 {
+		return patients[0]
+	}
+	slices.SortStableFunc(patients, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(b.rankDeath(), a.rankDeath()), b.getLastUpdated().Compare(a.getLastUpdated()))
+	})
+	combined := rawjson.SplitObject(l.appendResource(nil, patients[0]))
+	meta := rawjson.SplitObject(combined.GetValue("meta"))
+	isIncluded := map[string]bool{canonicalizeValue(getContent(combined).Append(nil)): true}
+	var labels, contained, links []jsontext.Value
+	for _, e := range patients[1:] {
+		served := rawjson.SplitObject(l.appendResource(nil, e))
+		labels = append(labels, served.CollectValues("meta.security")...) // R4 allows them only in the container.
+		content := canonicalizeValue(getContent(served).Append(nil))
+		if isIncluded[content] {
+			continue
+		}
+		isIncluded[content] = true
+		id := fmt.Sprintf("maskstore-patient-%d", len(contained)+1)
+		contained = append(contained, encodeContainedPatient(id, e.fullURL, getContent(served)))
+		links = append(links, fmt.Appendf(nil, `{"other":{"reference":"#%s"},"type":"seealso"}`, id))
+	}
+	addElements(&meta, "security", labels)
+	combined.SetValue("meta", meta.Append(nil))
+	addElements(&combined, "contained", contained)
+	addElements(&combined, "link", links)
+
+	// Under ownBaseURL, the references stay as they are.
+	fullURL := ownBaseURL + "/" + patientType + "/" + l.name.PatientID
+	e := newEntry(fhir.NewEntry(fullURL, combined.Append(nil)))
+	e.id = l.name.PatientID
+	return e
+}
+
+// rankDeath returns 2 if the Patient has a date of death, 1 if it only reports a death, and otherwise 0.
+func (e *entry) rankDeath() int {
+	switch {
+	case e.members.GetString("deceasedDateTime") != "":
+		return 2
+	case e.members.GetValue("deceasedBoolean").Kind() == 't', e.members.FindMember("_deceasedDateTime") >= 0:
+		return 1
+	}
+	return 0
+}
+
+// getLastUpdated returns zero if the resource has no valid meta.lastUpdated.
+func (e *entry) getLastUpdated() time.Time {
+	lastUpdated, err := fhir.ParseTime(rawjson.SplitObject(e.members.GetValue("meta")).GetString("lastUpdated"))
+	if err != nil {
+		return time.Time{}
+	}
+	return lastUpdated
+}
+
+func encodeContainedPatient(id, fullURL string, content rawjson.Object) jsontext.Value {
+	var members rawjson.Object
+	members.SetValue("resourceType", rawjson.QuoteString(patientType))
+	members.SetValue("id", rawjson.QuoteString(id))
+	if fullURL != "" {
+		members.SetValue("meta", rawjson.Object{{Name: "source", Value: rawjson.QuoteString(fullURL)}}.Append(nil))
+	}
+	return append(members, content...).Append(nil)
+}
+
+// addElements appends those of elements that the array called name lacks.
+func addElements(members *rawjson.Object, name string, elements []jsontext.Value) {
+	values := members.CollectValues(name)
+	isPresent := map[string]bool{}
+	for _, value := range values {
+		isPresent[string(value)] = true
+	}
+	for _, element := range elements {
+		if !isPresent[string(element)] {
+			isPresent[string(element)] = true
+			values = append(values, element)
+		}
+	}
+	if len(elements) > 0 {
+		members.SetValue(name, rawjson.JoinArray(values))
+	}
+}
