@@ -22,7 +22,7 @@ func (h *handler) authenticate(request *http.Request) (*token.Token, *problem) {
 	return caller, nil
 }
 
-// checkAccess decides whether c may apply operation to key. runOperation calls it before each call of the store, whatever
+// checkAccess decides whether c may apply operation to key. runOperation calls it around each call of the store, whatever
 // the route. It authenticates again, because a request can last until after its token's revocation or expiry.
 func (h *handler) checkAccess(c *call, operation, key string) *problem {
 	caller, refusal := h.authenticate(c.request)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"go/ast"
 	"go/parser"
 	gotoken "go/token"
@@ -118,4 +119,37 @@ func TestOnlyCheckedOperationsUseTheStore(t *testing.T) {
 	if userCount < 2 {
 		t.Errorf("found %d functions that use the store, expected at least the read and the write", userCount)
 	}
+}
+
+// 0.6 fhir-21
+func TestTokenRevokedDuringAnOutageReadsAndWritesNothing(t *testing.T) {
+	for _, test := range []struct{ method, target, body, contentType string }{
+		{http.MethodPut, recordsPrefix + allergies7, "[2]", "application/json"},
+		{http.MethodPatch, recordsPrefix + allergies7, `[{"op":"add","path":"/a","value":2}]`, "application/json-patch+json"},
+		{http.MethodDelete, recordsPrefix + allergies7, "", ""},
+		{http.MethodPost, fhirPrefix + "AllergyIntolerance", peanutAllergy, "application/json"},
+		{http.MethodGet, recordsPrefix + allergies7, "", ""},
+	} {
+		f := newFHIRFixture(t)
+		f.putRecord(allergies7, formatBundle(peanutAllergy))
+		version := f.store.records[allergies7].Version
+		f.store.intercept = func(_ context.Context, key string) error {
+			if key == allergies7 {
+				f.revokeTestToken()
+			}
+			return nil
+		}
+		response := f.send(test.method, test.target, strings.NewReader(test.body), "Content-Type", test.contentType)
+		if isWritten := f.store.records[allergies7].Version != version; response.Code != http.StatusUnauthorized || isWritten {
+			t.Errorf("%s %s got %d, and isWritten is %t; expected 401 and no write", test.method, test.target, response.Code, isWritten)
+		}
+	}
+}
+
+func TestActorThatExceedsItsLimitWithTheTokensNameIsRefused(t *testing.T) {
+	f := newFixture(t)
+	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" "+strings.Repeat("n", 84)+"\n"), 0o600))
+	f.reloadTokens()
+	response := f.send(http.MethodPut, recordsPrefix+"key", strings.NewReader("1"), actorHeader, strings.Repeat("a", 110))
+	requireProblem(t, response, 400, "invalid_request")
 }

@@ -167,7 +167,7 @@ func (b *batch) readKey(r *batchRead) {
 func newBatchResult(key string, record readResult, failure *problem) batchResult {
 	if failure == nil {
 		return batchResult{
-			Key: key, Status: http.StatusOK, Value: record.Value, Version: record.Version.String(), Writer: record.Writer,
+			Key: key, Status: http.StatusOK, Value: record.Value, Version: strings.Trim(record.formatETag(), `"`), Writer: record.Writer,
 			IsIncomplete: record.isIncomplete,
 		}
 	}

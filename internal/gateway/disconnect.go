@@ -23,13 +23,16 @@ func (c *call) checkConnection() error {
 	return nil
 }
 
-// newWriteGuard returns the records.WriteRequest.Guard of a write that starts now.
-func (h *handler) newWriteGuard(c *call, timeout time.Duration) func() error {
+// newWriteGuard returns the records.WriteRequest.Guard of w, which starts now.
+func (h *handler) newWriteGuard(c *call, w write, timeout time.Duration) func() error {
 	deadline := clock.Now() + timeout
 	return func() error {
 		// A suspended machine stops the timer of the context, and may have missed the end of the connection.
 		if clock.Now() >= deadline {
 			return problemUnavailable.withDetail("the timeout of %v expired before the write started", h.timeout)
+		}
+		if refusal := h.checkAccess(c, w.operation, w.key); refusal != nil { // The write may have waited for a quorum.
+			return refusal
 		}
 		return c.checkConnection()
 	}

@@ -24,7 +24,7 @@ var errUnchanged = errors.New("the record needs no change")
 
 func (h *handler) serveFHIR(c *call, path string) *problem {
 	baseURL, refusal := c.getFHIRBaseURL()
-	if refusal = cmp.Or(refusal, c.checkAcceptsJSON()); refusal != nil {
+	if refusal = cmp.Or(refusal, c.checkAcceptsJSON(), c.checkFHIRConditions()); refusal != nil {
 		return refusal
 	}
 	request, err := fhirapi.ParseRequest(c.request.Method, path, c.request.URL.RawQuery)
@@ -99,7 +99,8 @@ func (h *handler) renderList(
 	if refusal := c.reserveMemory(parsingMemory, estimateParsing(len(record.Value))); refusal != nil {
 		return renderedList{}, refusal
 	}
-	list, err := fhirapi.ParseList(name, fhirapi.Record{Value: record.Value, Exists: failure == nil, IsIncomplete: record.isIncomplete})
+	exists := failure == nil && !record.isAbsent
+	list, err := fhirapi.ParseList(name, fhirapi.Record{Value: record.Value, Exists: exists, IsIncomplete: record.isIncomplete})
 	if err != nil {
 		return renderedList{}, convertError(err)
 	}

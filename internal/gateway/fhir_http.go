@@ -118,13 +118,47 @@ func (c *call) getFHIRBaseURL() (string, *problem) {
 		return "", problemInvalidRequest.withDetail("Host is %.64q, expected a host name or an address", c.request.Host)
 	}
 	scheme := "http://"
-	if c.usesTLS() || c.request.Header.Get("X-Forwarded-Proto") == "https" {
+	if c.usesTLS() || isForwardedFromHTTPS(c.request.Header) {
 		scheme = "https://"
 	}
 	return scheme + c.request.Host + strings.TrimSuffix(fhirPrefix, "/"), nil
 }
 
+// forwardedHTTPSPattern matches a header Forwarded of RFC 7239 whose first element has the protocol https.
+var forwardedHTTPSPattern = regexp.MustCompile(`(?i)^([^,]*;)?\s*proto="?https"?\s*([;,]|$)`)
+
+// isForwardedFromHTTPS reports whether the first proxy has received the request by HTTPS. Further proxies append to its header.
+func isForwardedFromHTTPS(header http.Header) bool {
+	protocol, _, _ := strings.Cut(header.Get("X-Forwarded-Proto"), ",")
+	return strings.EqualFold(strings.TrimSpace(protocol), "https") || forwardedHTTPSPattern.MatchString(header.Get("Forwarded"))
+}
+
+// checkFHIRConditions refuses each precondition that the API does not evaluate. A read may have
+// If-None-Match and If-Modified-Since, which browsers add, and which a whole response also satisfies.
+func (c *call) checkFHIRConditions() *problem {
+	unsupported := []string{"If-Match", "If-Unmodified-Since"}
+	switch c.request.Method {
+	case http.MethodPost:
+		unsupported = append(unsupported, "If-None-Match")
+	case http.MethodPut:
+		unsupported = []string{"If-None-Match", "If-None-Exist"}
+		if c.request.Header["If-Match"] == nil { // see RFC 9110, section 13.1.4
+			unsupported = append(unsupported, "If-Unmodified-Since")
+		}
+	}
+	for _, name := range unsupported {
+		if c.request.Header[name] != nil {
+			return problemNotSupported.withDetail("%s has the header %s; the API evaluates only If-Match "+
+				"of an update and If-None-Exist of a create", c.request.Method, name)
+		}
+	}
+	return nil
+}
+
 func (c *call) checkAcceptsJSON() *problem {
+	if c.request.URL.Query().Has("_format") { // That overrides Accept, and fhirapi.ParseRequest checks it.
+		return nil
+	}
 	accept := strings.Join(c.request.Header["Accept"], ",")
 	for mediaRange := range strings.SplitSeq(cmp.Or(accept, "*/*"), ",") {
 		mediaType, _, _ := mime.ParseMediaType(mediaRange)

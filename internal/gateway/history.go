@@ -27,7 +27,12 @@ func (c *call) parseActor() (string, *problem) {
 	if len(values) > 1 || len(values[0]) > maxActorHeaderBytes || records.ValidateActor(values[0]) != nil {
 		return "", problemInvalidRequest.withDetail("expected one %s of at most %d bytes of printable UTF-8", actorHeader, maxActorHeaderBytes)
 	}
-	return c.client + ":" + values[0], nil
+	actor := c.client + ":" + values[0]
+	if len(actor) > records.MaxActorBytes { // Only a name in token_file can be that long.
+		return "", problemInvalidRequest.withDetail("the token's name and %s have %d bytes, expected at most %d",
+			actorHeader, len(actor), records.MaxActorBytes)
+	}
+	return actor, nil
 }
 
 // serveHistory lists a record's versions or, with the parameter version, returns one of them.

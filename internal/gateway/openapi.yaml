@@ -215,7 +215,7 @@ paths:
       operationId: createResource
       tags: [FHIR]
       summary: Add an AllergyIntolerance, a Condition or a MedicationRequest
-      description: Without either header, a repeated request adds a second resource.
+      description: Without an Idempotency-Key, an equal body from the same token within 15 minutes is a repetition, and adds nothing.
       parameters:
         - name: If-None-Exist
           in: header

@@ -82,11 +82,18 @@ func (h *handler) runOperation(c *call, operation, key string, memory operationM
 		limit := &records.MemoryLimit{ValueBytes: valueBytes, TryGrow: memory.tryReserve}
 		startedAt := time.Now()
 		err := runWatched(memory.getReservation(), timeout, limit, callStore)
-		if err == nil {
+		if err == nil && !isRead(operation) {
 			return nil
 		}
 		if errors.Is(err, maskstore.ErrOutcomeUnknown) {
 			unknownOutcome = err
+		}
+		// A result can arrive after the token's revocation, and then must disclose nothing.
+		if refusal := h.checkAccess(c, operation, key); refusal != nil {
+			return cmp.Or(unknownOutcome, error(refusal))
+		}
+		if err == nil {
+			return nil
 		}
 		if limit.RefusedBytes == 0 {
 			return cmp.Or(unknownOutcome, err)

@@ -22,6 +22,15 @@ type readResult struct {
 	maskstore.Record
 	valueBytes   int  // also if Value is omitted
 	isIncomplete bool // the caller has allowed an incomplete list, and the response must say that this is one
+	isAbsent     bool // Such a list may have been deleted. It reads as empty, because a 404 would hide its gap.
+}
+
+// formatETag returns the ETag that the conditions of a write match.
+func (r readResult) formatETag() string {
+	if r.isAbsent {
+		return formatAbsenceETag(r.Version)
+	}
+	return formatETag(r.Version)
 }
 
 // readRecord is runRead with the value.
@@ -58,6 +67,7 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 		record.Writer = metadata.Writer
 		record.valueBytes = metadata.ValueBytes
 		record.isIncomplete = metadata.IsIncomplete
+		record.isAbsent = !metadata.Exists
 		if !r.omitsValue {
 			record.Value = value
 		}
@@ -86,5 +96,5 @@ func (c *call) checkReadResult(r read, metadata records.Metadata) *problem {
 	case !metadata.IsIncomplete && !metadata.Exists:
 		return convertError(maskstore.ErrNotFound)
 	}
-	return c.conditions.evaluate(metadata.Version, true, problemNotModified)
+	return c.conditions.evaluate(metadata.Version, metadata.Exists, problemNotModified)
 }

@@ -37,7 +37,7 @@ func (h *handler) serveRead(c *call, r read, estimate memoryEstimate) {
 	case failure == nil:
 		header.Set("Content-Type", "application/octet-stream")
 		header.Set("Content-Length", strconv.Itoa(record.valueBytes))
-		header.Set("ETag", formatETag(record.Version))
+		header.Set("ETag", record.formatETag())
 		header.Set(writerHeader, record.Writer)
 		_, _ = c.Write(record.Value)
 	case failure.Status == http.StatusNotModified:

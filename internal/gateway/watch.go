@@ -33,7 +33,7 @@ func (h *handler) serveWatch(c *call, key string) *problem {
 	if refusal != nil {
 		return refusal
 	}
-	if c.conditions.isEmpty() {
+	if c.conditions.isEmpty() || c.conditions.namesReplacedWrite() {
 		return h.serveGet(c, key)
 	}
 	known, refusal := c.conditions.parseWatchedVersion()
@@ -77,6 +77,11 @@ func parseWatchDuration(header http.Header) (time.Duration, *problem) {
 		return 0, problemInvalidRequest.withDetail("Prefer has wait=%s, expected a whole number of seconds", match[1])
 	}
 	return min(time.Duration(secondCount)*time.Second, maxWatchDuration), nil
+}
+
+// namesReplacedWrite reports whether the caller's last ETag is replacedETag, so that the record has already changed.
+func (c conditions) namesReplacedWrite() bool {
+	return c.ifMatch == nil && len(c.ifNoneMatch) == 1 && strings.TrimPrefix(c.ifNoneMatch[0], weakPrefix) == replacedETag
 }
 
 func (c conditions) parseWatchedVersion() (maskstore.Version, *problem) {

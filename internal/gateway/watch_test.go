@@ -84,7 +84,7 @@ func TestWatchRefusesAnAmbiguousRequest(t *testing.T) {
 	f := newFixture(t)
 	eTag := f.putRecord("key", "value").Header().Get("ETag")
 	for _, headers := range [][]string{
-		{"If-None-Match", "*"}, {"If-None-Match", replacedETag}, {"If-None-Match", eTag + `, "a"`}, {"If-Match", eTag},
+		{"If-None-Match", "*"}, {"If-None-Match", `"unknown"`}, {"If-None-Match", eTag + `, "a"`}, {"If-Match", eTag},
 		{"If-None-Match", eTag, "Prefer", "wait=10s"}, {"If-None-Match", eTag, "Prefer", "wait=-1"},
 	} {
 		requireProblem(t, f.send(http.MethodGet, watchPrefix+"key", nil, headers...), http.StatusBadRequest, "invalid_request")

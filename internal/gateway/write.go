@@ -84,7 +84,7 @@ func (h *handler) runWrite(c *call, w write, estimate memoryEstimate) (maskstore
 	memory := c.newOperationMemory(estimate)
 	defer memory.reservation.Release()
 	callStore := func(ctx context.Context, timeout time.Duration, limit *records.MemoryLimit) (err error) {
-		request.Guard = h.newWriteGuard(c, timeout)
+		request.Guard = h.newWriteGuard(c, w, timeout)
 		request.MemoryLimit = limit
 		if w.update != nil {
 			request.Change = w.newUpdate(limit)
