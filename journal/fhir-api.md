@@ -25,8 +25,7 @@ Standard clients send no request ID, and `@medplum/core` repeats every request t
 - A create derives its ID from `Idempotency-Key` and the body, or evaluates `If-None-Exist` on the version that it replaces.
 - An update names the hash of the entry. `meta.lastUpdated` always increases, so a late copy of "put on hold" cannot match after somebody has made the order active again.
 
-Two options were rejected on paper. A request ID derived from an update's body would acknowledge a real second edit without effect, after `--take-source` had restored the entry.
-Merging creates with equal bodies would lose a second, identical order. So a plain create that is repeated adds two resources, as in every FHIR server.
+[Repeated FHIR writes](fhir-repetitions.md) describes the rules for a create without a key, and for a resource that returns to an earlier content.
 
 A JSON Patch would join batches, but cannot express `If-None-Exist` or create the list. On loopback, 200 concurrent creates on one list all succeeded within 1.8 s. With 30 ms between sites
 they should take about 7 s of the 10 s timeout; that was not measured. If bursts grow, let the gateway apply the waiting writes of one list in one `Update`.

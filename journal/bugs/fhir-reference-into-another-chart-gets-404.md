@@ -1,0 +1,11 @@
+# A reference into another chart gets 404
+
+- **IDs:** 0.6 fhir-7, 0.6 reports-10. **Promise:** FH9. **Status:** partly fixed.
+- **Found by:** model-run testers of the FHIR API and of public bug reports.
+- **Symptom:** A newborn's `Encounter.partOf` names the mother's Encounter. It was served with an ID of the newborn's chart, whose read said that the store has no such Encounter.
+- **Cause:** An ID names a chart, and the API assumes that a target is in the chart of the reference.
+- **Fix:** If the target has the list's own type and the list lacks it, the reference is served with its source's URL, which names the source's ID. A 404 now speaks only of one chart.
+- **Left:** A reference to another type, such as the `encounter` of the newborn's Observation, still gets 404. A request reads one list, which is all that its token may cover, and no record maps a source's IDs to charts.
+  Import would have to store the target's chart with each reference, and rewrite it whenever the target arrives or moves.
+- **Tests:** `TestReferenceToAnEntryThatTheListLacksKeepsItsSourcesURL` in internal/fhirapi. `TestReferenceToAnotherTypeInAnotherChartIsNotAbsent` is expected to fail.
+- **Cost:** A reference to a removed resource of the same type is served with its source's URL too.

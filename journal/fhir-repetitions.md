@@ -1,0 +1,28 @@
+# Repeated FHIR writes without a request ID
+
+Standard clients send no request ID, and repeat a request after a 5xx. They must keep working, so a refusal like the 428 of `/v1/records` is no option.
+
+## Creates
+
+**Rule.** Without a request ID, the new resource's ID is a hash of the token's name, the body and the minute. A create first seeks the 31 IDs from 15 minutes before its time to 15 minutes after, in the version of the list that it would replace.
+
+| Option | Result |
+|---|---|
+| A request ID derived from the token and the body | A record remembers its last four requests for ever, so next month's equal order would be dropped. |
+| One ID for each body, and a time limit on `meta.lastUpdated` | Stopping last month's order would start the limit again. |
+| **The minute in the ID** | Chosen. It needs no stored state, and no further round trip. |
+
+If the first copy's resource has been edited, the request may be a late copy, or a new order after the first was stopped. A 201 would drop that order silently, so it gets 409.
+The gateways' clocks measure the time, so a difference between two of them shortens it.
+
+## Updates
+
+**Rule.** An update adds the version that it replaces to a list in the Bundle's `meta`. A resource's version is the first of its hash, the hash of that, and so on, which that list lacks.
+So an earlier resource that returns has a new version: a late copy gets 412, and a client that reads it can make the same edit again.
+
+| Option | Result |
+|---|---|
+| The record's version in each `versionId` | Every edit would change the version of every resource of the list. |
+| A counter for each entry | A client that drops it would change the versions of unchanged resources. |
+| Only a request ID derived from the body | A real second edit after `--take-source` would be refused for as long as the record remembers the first. |
+| **The replaced versions** | Chosen. Without them, only the versions of resources that have returned change. |
