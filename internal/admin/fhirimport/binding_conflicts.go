@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
@@ -25,7 +24,7 @@ var objectionDetails = map[identity.Objection]string{
 	identity.Moved:         "the patient is bound to another chart",
 	identity.Unproven:      "a name or a birth date is missing on one side, so the persons cannot be compared",
 	identity.OtherPerson:   "the chart has or had a person with another name or birth date",
-	identity.OtherPatient:  "another patient of this source is bound to the chart",
+	identity.OtherPatient:  "another patient of this source is bound to the chart, or still has entries in it",
 	identity.ChangedPerson: "the source has exported another name or birth date for this patient",
 	identity.MixedChart:    "the patient is bound to the chart, which also has a person with another name or birth date",
 	identity.Inconsistent:  "the ledger has an unresolved dispute about this patient, or has the patient in several charts",
@@ -101,7 +100,7 @@ func (s *bindingStage) checkConfirmations() error {
 		}
 		if s.blocked.hasChart(confirmed.State.ChartID) {
 			return fmt.Errorf("%w: %s stays blocked, because another patient of the source has a conflict about that "+
-				"chart, or the export precedes the confirmed name; resolve both patients together, with the newest export",
+				"chart, or the export precedes the confirmed name; unbind that patient, or pass the newest export",
 				ErrConfirmation, key)
 		}
 		leaving := cmp.Or(s.leavers[confirmed.Patient], &leaver{})
@@ -111,24 +110,6 @@ func (s *bindingStage) checkConfirmations() error {
 					"pass a new complete export with its time and the patient map, or first run import unbind",
 					ErrConfirmation, key, gap.Type)
 			}
-		}
-	}
-	return s.checkRivals()
-}
-
-// rival is another patient of the source in the chart of a confirmation, whom neither same_as nor a Patient identifies
-// with the confirmed one. No patient map has such rows, but a patient that the map omits keeps its claim and its binding.
-type rival struct {
-	patient fhir.SourcePatient
-	chartID string
-}
-
-// checkRivals refuses a confirmation unless its rivals leave the chart in this command.
-func (s *bindingStage) checkRivals() error {
-	for _, other := range s.rivals {
-		if leaving := s.leavers[other.patient]; leaving == nil || !slices.Contains(leaving.State.FormerChartIDs, other.chartID) {
-			return fmt.Errorf("%w: Patient/%s would have two patients of the source, and the patient map does not join "+
-				"them; give one of them another chart in the map, unbind it, or add same_as", ErrConfirmation, other.chartID)
 		}
 	}
 	return nil

@@ -387,6 +387,12 @@ func (r *historyRunner) runAfterDryRun(command historyCommand, before map[string
 	reportedActions, conflicts := runCommand(false)
 	checkEmptyLists()
 	actions := compareEntries(before, r.readAllEntries())
+	for name, action := range reportedActions {
+		// An import that finishes an interrupted unbinding removes an entry, and may add it again.
+		if action == merge.ActionRemove+merge.ActionAdd && actions[name] != merge.ActionRemove && hasEntry(before, name) {
+			actions[name] = action
+		}
+	}
 	if !maps.Equal(predictedActions, actions) || !maps.Equal(reportedActions, actions) {
 		r.t.Fatalf("the dry run listed %v and the command %v, expected %v", predictedActions, reportedActions, actions)
 	}
@@ -408,6 +414,12 @@ func (c *testCluster) readAllEntries() map[string]string {
 		}
 	}
 	return entries
+}
+
+// hasEntry reports whether entries, a result of readAllEntries, has the key and the name in keyAndName.
+func hasEntry(entries map[string]string, keyAndName string) bool {
+	hasName := func(entry string) bool { return strings.HasPrefix(entry, keyAndName+"\n") }
+	return slices.ContainsFunc(slices.Collect(maps.Keys(entries)), hasName)
 }
 
 // compareEntries returns the differences between two results of readAllEntries, by key and name.

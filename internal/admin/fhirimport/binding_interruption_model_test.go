@@ -1,12 +1,14 @@
 package fhirimport
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/slowtest"
 )
@@ -135,9 +137,12 @@ func TestNoInterruptedCommandMixesTwoPersons(t *testing.T) {
 
 func TestRestoreDuringAKilledSwapMixesNoPersons(t *testing.T) {
 	t.Parallel()
-	counts := map[string]int{}
-	runBiasedModel(newMemoryCluster(t), rand.New(rand.NewPCG(1003313, 0)), counts)
-	if counts["overlapping restores"] == 0 {
-		t.Errorf("the step counts are %v, expected a restore that overlaps a change of bindings", counts)
+	runBiasedModel(newMemoryCluster(t), rand.New(rand.NewPCG(1003313, 0)), map[string]int{})
+
+	// Import refuses that seed's swap, so no restore overlaps it.
+	c := newInterruptedUnbinding(t)
+	_, err := c.Restore(t.Context(), newChartOfA(t).beginBackup().Finish(), backup.RestoreOptions{Overwrite: true})
+	if !errors.Is(err, errRestoreOverlaps) {
+		t.Errorf("error = %v, expected %v", err, errRestoreOverlaps)
 	}
 }

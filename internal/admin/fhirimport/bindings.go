@@ -38,7 +38,6 @@ type bindingStage struct {
 	conflictShards plan.ShardSet                  // those that have a binding with a conflict
 	unbindRequests map[fhir.SourcePatient]string  // the importRun.unboundIDs that were not found yet
 	confirmed      []verdict                      // of the confirmations that have applied
-	rivals         []rival                        // of those confirmations
 	leavers        map[fhir.SourcePatient]*leaver // the patients whose entries leave their former charts
 	// confirmedChartSources has the names of the sources that are or were bound to the charts of those confirmations.
 	confirmedChartSources map[string]bool

@@ -65,11 +65,18 @@ func (r *importRun) visitChartLists(
 		}
 		return visit(ctx, key, list)
 	}
+	return r.visitChartKeys(ctx, chartIDs, visitList)
+}
+
+// visitChartKeys calls visit concurrently for each key that a list of the charts with chartIDs can have.
+func (r *importRun) visitChartKeys(
+	ctx context.Context, chartIDs []string, visit func(ctx context.Context, key string) error,
+) error {
 	return bulk.RunTasks(ctx, r.options.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
 		for _, chartID := range chartIDs {
 			for _, resourceType := range chart.ResourceTypes {
 				key := chart.FormatKey(chartID, resourceType)
-				if err := submit(bulk.Task{Run: func(ctx context.Context) error { return visitList(ctx, key) }}); err != nil {
+				if err := submit(bulk.Task{Run: func(ctx context.Context) error { return visit(ctx, key) }}); err != nil {
 					return err
 				}
 			}

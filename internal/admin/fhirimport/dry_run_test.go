@@ -146,17 +146,17 @@ func TestDryRunListsAnotherSourcesPendingWrite(t *testing.T) {
 	}
 }
 
-func TestDryRunOfASwapAndOfItsUndoCountsASharedMedication(t *testing.T) {
+func TestDryRunOfTwoMovesAndOfTheirUndoCountsASharedMedication(t *testing.T) {
 	c := newMemoryCluster(t)
 	lines := []string{formatRequest("r", 7, "m"), formatRequest("s", 8, "m"), formatMedication("m", "warfarin")}
 	c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0", "8,1"))
-	swap := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1", "8,0")
-	swap = swap.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(swap, identityReason, identityReason)...)
+	move := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,2", "8,3")
+	move = move.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(move, identityReason, identityReason)...)
 	expected := EntryCounts{Added: 4, Removed: 4}
 	for _, isDryRun := range []bool{true, false} {
-		swap.IsDryRun = isDryRun
-		if result, _, err := c.runImport(t.Context(), swap); err != nil || result.Entries != expected {
-			t.Errorf("the swap with IsDryRun=%t counted %+v, expected %+v; error %v", isDryRun, result.Entries, expected, err)
+		move.IsDryRun = isDryRun
+		if result, _, err := c.runImport(t.Context(), move); err != nil || result.Entries != expected {
+			t.Errorf("the moves with IsDryRun=%t counted %+v, expected %+v; error %v", isDryRun, result.Entries, expected, err)
 		}
 	}
 	for _, isDryRun := range []bool{true, false} {

@@ -263,8 +263,8 @@ func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
 			c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0", "8,1"))
 			saved := c.beginBackup().Finish()
 			swap := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1", "8,0")
-			conflicts := c.checkConflicts(swap, identityReason, identityReason)
-			isKilled = c.killAfterWrites(swap.resolveConflicts(merge.ConfirmIdentity, conflicts...), writeCount)
+			c.checkConflicts(swap, identityReason, identityReason)
+			isKilled = c.killSwap(swap, writeCount)
 			runSteps(c, saved)
 			for chart := range 2 {
 				codes := fmt.Sprint(c.ListCodes(formatKey(chart)), c.ListCodes(formatListKey(chart, patientType)))
@@ -310,4 +310,22 @@ func TestUndoOfAMoveFromBeforeBindingsFillsNoOtherPersonsChart(t *testing.T) {
 	c.checkConflicts(other.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(other, identityReason)...))
 	c.checkUndoRefusal("south-2", "only other patients are bound")
 	c.CheckLists("penicillin", "latex")
+}
+
+// killSwap unbinds the patients 7 and 8 and confirms swap, until writeCount writes. It reports whether that needed more.
+func (c *testCluster) killSwap(swap testImport, writeCount int) bool {
+	c.limitWrites(writeCount)
+	defer func() { c.Memory.InterceptWrite = nil }()
+	swap.Concurrency = 1
+	_, err := c.Unbind(c.t.Context(), "north", []string{"7", "8"}, "", ImportOptions{Options: swap.Options})
+	if err == nil {
+		dryRun := swap
+		dryRun.IsDryRun = true
+		conflicts := c.checkConflicts(dryRun, identityReason, identityReason)
+		_, _, err = c.runImport(c.t.Context(), swap.resolveConflicts(merge.ConfirmIdentity, conflicts...))
+	}
+	if !errors.Is(err, errKilled) {
+		requireNoError(c.t, err)
+	}
+	return err != nil
 }

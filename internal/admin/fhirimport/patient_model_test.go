@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
@@ -104,10 +105,57 @@ func (m *operatorModel) finishExport(conflicts []merge.Conflict) {
 	m.mayHaveGaps = false
 	if slices.ContainsFunc(conflicts, isAboutBinding) {
 		m.day++
-		conflicts = m.importFiles(m.formatExport(true, nil).resolveConflicts(merge.ConfirmIdentity, conflicts...))
+		next := m.formatExport(true, nil)
+		if m.vacateClaimedCharts() {
+			dryRun := next
+			dryRun.IsDryRun = true
+			dryRun.ReviewedChartIDs = modelChartIDs
+			var err error
+			_, conflicts, err = m.runImport(m.t.Context(), dryRun)
+			requireNoError(m.t, err)
+		}
+		conflicts = m.importFiles(next.resolveConflicts(merge.ConfirmIdentity, conflicts...))
 		m.bindPatients(nil)
 	}
 	m.takeSource(conflicts)
+}
+
+// vacateClaimedCharts unbinds each patient whose chart another one claims, and that other patient. It then removes
+// their edited entries. It reports whether there were such patients.
+func (m *operatorModel) vacateClaimedCharts() bool {
+	var sourceIDs []string
+	var vacatedCharts []int
+	for patient, claimedChart := range m.charts {
+		boundChart, isBound := m.boundCharts[patient]
+		if isBound && boundChart == claimedChart || !m.isClaimed[patient] {
+			continue
+		}
+		isOccupied := slices.Contains(slices.Collect(maps.Values(m.boundCharts)), claimedChart)
+		if isOccupied || (isBound && slices.Contains(m.charts, boundChart)) {
+			sourceIDs = append(sourceIDs, fmt.Sprint("p", patient))
+			if isBound {
+				vacatedCharts = append(vacatedCharts, boundChart)
+			}
+		}
+	}
+	if len(sourceIDs) == 0 {
+		return false
+	}
+	conflicts := m.runCommand("unbinding", func() (ImportResult, error) {
+		return m.Unbind(m.t.Context(), "north", sourceIDs, "", ImportOptions{Options: bulk.Options{Concurrency: 1}})
+	})
+	conflicts = slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool {
+		return !slices.ContainsFunc(vacatedCharts, func(chart int) bool { return isInChart(conflict.Key, chart) })
+	})
+	if len(conflicts) > 0 {
+		removal := m.newImport("north").resolveConflicts(merge.TakeSource, conflicts...)
+		removal.Concurrency = 1
+		m.runCommand("resolution", func() (ImportResult, error) {
+			result, _, err := m.runImport(m.t.Context(), removal)
+			return result, err
+		})
+	}
+	return true
 }
 
 // importOtherPerson imports an export in which a patient has another name and birth date. That must

@@ -80,7 +80,11 @@ func TestMarkFollowsItsPatientThroughSwaps(t *testing.T) {
 	t.Parallel()
 	c := newMemoryCluster(t)
 	lines := []string{formatPatient(0, "A", 1940), formatRedactedAllergy(), formatPatient(1, "B", 1990), formatAllergy("b", 1, "soy")}
-	for _, chartID := range []int{0, 1, 0, 1} {
+	for index, chartID := range []int{0, 1, 0, 1} {
+		if index > 0 {
+			_, err := c.Unbind(t.Context(), "north", []string{"0", "1"}, "", ImportOptions{})
+			requireNoError(t, err)
+		}
 		c.confirmMap(lines, fmt.Sprint("0,", chartID), fmt.Sprint("1,", 1-chartID))
 		c.checkMark(formatKey(chartID), true)
 		c.checkMark(formatKey(1-chartID), false)

@@ -108,7 +108,10 @@ func (m *merger) revertEntry(step Step) {
 		return
 	}
 	// When a step is repeated, a client may have deleted the entry that it restored the first time.
-	if step.IsRewritten && (!m.rows[step.Name].Status.isRetracted() || !step.NextBase.IsZero()) {
+	// The status shows no such deletion if it is the step's own, which an interrupted attempt has put back.
+	hasOwnStatus := step.Row != nil && step.Row.Status.isRetracted() && len(m.Ledger.Intents) > 0
+	isDeletedSince := m.rows[step.Name].Status.isRetracted() && step.NextBase.IsZero() && !hasOwnStatus
+	if step.IsRewritten && !isDeletedSince {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
 		if !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest) {
