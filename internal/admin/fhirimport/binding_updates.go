@@ -114,7 +114,9 @@ func (s *bindingStage) updateGaps(patient fhir.SourcePatient, binding *identity.
 	if s.coverage.Export.Sequence == 0 {
 		return
 	}
-	if binding.ChartID != "" && !s.blocked.hasChart(binding.ChartID) {
+	// The export has no resource of a patient who claims no chart, so it leaves out nothing of that patient either.
+	isAbsent := len(binding.ListCharts()) == 0
+	if isAbsent || (binding.ChartID != "" && !s.blocked.hasChart(binding.ChartID)) {
 		if len(binding.Gaps) > 0 {
 			binding.ForgetRuns(s.state.Runs[0].Number)
 			binding.CloseGaps(s.coverage, runNumber)
