@@ -105,8 +105,9 @@ func (m *operatorModel) finishExport(conflicts []merge.Conflict) {
 	m.mayHaveGaps = false
 	if slices.ContainsFunc(conflicts, isAboutBinding) {
 		m.day++
+		hasUnbound := m.vacateClaimedCharts()
 		next := m.formatExport(true, nil)
-		if m.vacateClaimedCharts() {
+		if hasUnbound {
 			dryRun := next
 			dryRun.IsDryRun = true
 			dryRun.ReviewedChartIDs = modelChartIDs
@@ -124,15 +125,16 @@ func (m *operatorModel) finishExport(conflicts []merge.Conflict) {
 // their edited entries. It reports whether there were such patients.
 func (m *operatorModel) vacateClaimedCharts() bool {
 	var sourceIDs []string
-	var vacatedCharts []int
+	var patients, vacatedCharts []int
 	for patient, claimedChart := range m.charts {
 		boundChart, isBound := m.boundCharts[patient]
-		if isBound && boundChart == claimedChart || !m.isClaimed[patient] {
+		if (isBound && boundChart == claimedChart) || !m.isClaimed[patient] {
 			continue
 		}
 		isOccupied := slices.Contains(slices.Collect(maps.Values(m.boundCharts)), claimedChart)
 		if isOccupied || (isBound && slices.Contains(m.charts, boundChart)) {
 			sourceIDs = append(sourceIDs, fmt.Sprint("p", patient))
+			patients = append(patients, patient)
 			if isBound {
 				vacatedCharts = append(vacatedCharts, boundChart)
 			}
@@ -140,6 +142,10 @@ func (m *operatorModel) vacateClaimedCharts() bool {
 	}
 	if len(sourceIDs) == 0 {
 		return false
+	}
+	for _, patient := range patients {
+		delete(m.boundCharts, patient)
+		delete(m.isClaimed, patient)
 	}
 	conflicts := m.runCommand("unbinding", func() (ImportResult, error) {
 		return m.Unbind(m.t.Context(), "north", sourceIDs, "", ImportOptions{Options: bulk.Options{Concurrency: 1}})
