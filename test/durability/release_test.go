@@ -28,7 +28,7 @@ var (
 )
 
 // fifthReleaseCommit is release 0.5.0, which has both write protocols.
-const fifthReleaseCommit = "0a242f6a"
+const fifthReleaseCommit = "24b5981d"
 
 func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, release)) {
 	t.Parallel()
