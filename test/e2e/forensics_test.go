@@ -30,11 +30,6 @@ func listRows(admin commandLine, arguments ...string) (rows []string) {
 	return slices.Compact(rows)
 }
 
-// omitBlindWrite removes the one row that the manual allows, but does not promise, for a blind write in the minute before --since.
-func omitBlindWrite(rows []string, clientID, key string) []string {
-	return slices.DeleteFunc(rows, func(row string) bool { return row == clientID+" read "+key })
-}
-
 func requireRows(t *testing.T, actual []string, expected ...string) {
 	t.Helper()
 	if !slices.Equal(actual, expected) {
@@ -67,10 +62,10 @@ func TestStolenWorkstationIsListedAndReverted(t *testing.T) {
 	for _, key := range readKeys {
 		thief.requireValue(key, "asthma")
 	}
-	requireRows(t, omitBlindWrite(listRows(admin, "audit", "--client", "stolen", "--since", since), "stolen", "edited-earlier"),
+	requireRows(t, listRows(admin, "audit", "--client", "stolen", "--since", since),
 		"stolen read "+readKeys[0], "stolen read "+readKeys[1], "stolen read "+readKeys[2], "stolen read "+readKeys[3], "stolen read "+readKeys[4])
 	clinician.requireExit(3, "get", "Patient/3/AllergyIntolerance")
-	requireRows(t, omitBlindWrite(listRows(admin, "audit", "--patient", "3", "--since", since), "client", readKeys[3]),
+	requireRows(t, listRows(admin, "audit", "--patient", "3", "--since", since),
 		"admin read Patient/3/Condition", "client read Patient/3/AllergyIntolerance", "stolen read Patient/3/Condition")
 
 	clinician.putValue("edited-last", "the clinician's")
@@ -100,9 +95,12 @@ func TestStolenWorkstationIsListedAndReverted(t *testing.T) {
 		output, actual := admin.requireExit(6, append([]string{"revert", "--client", "stolen", "--json"}, arguments...)...), map[string]forensics.Outcome{}
 		for _, record := range decodeOutput[forensics.RevertReport](t, output).Records {
 			actual[record.Key] = record.Outcome
+			if record.Outcome != expected[record.Key] {
+				t.Errorf("the outcome of %q is %q (%s), expected %q", record.Key, record.Outcome, record.Detail, expected[record.Key])
+			}
 		}
 		if !maps.Equal(actual, expected) {
-			t.Fatalf("revert %q printed %s, expected the outcomes %v", arguments, output.stdout, expected)
+			t.Fatalf("revert %q has the outcomes %v, expected %v", arguments, actual, expected)
 		}
 	}
 	runRevert("--since", since, "--dry-run")

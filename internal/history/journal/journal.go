@@ -63,6 +63,9 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 	}
 	switch {
 	case isRead(request) && sender.Role != pki.RoleRepair:
+		if request.Kind == wire.KindQuery {
+			return &queryResponder{next: responder, journal: j, clientID: sender.ID, record: request.Record}
+		}
 		j.appendEntry(wire.EventRead, sender.ID, &request.Record, nil)
 	case request.Kind == wire.KindTicket && request.Ticket != nil && len(request.Ticket.Announcement) > 0:
 		j.appendEntry(wire.EventAnnouncement, sender.ID, &request.Record, nil)
@@ -84,9 +87,27 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 	return responder
 }
 
-// isRead omits only the Query of a blind write that asks for no value.
+// isRead omits the requests of a blind write that ask for no value: its Query, and the Fetch that renews an acknowledgement.
 func isRead(request *wire.Request) bool {
-	return request.Kind.IsLookup() && (request.Kind != wire.KindQuery || request.ValueChoice != wire.ValueNone)
+	if request.Kind == wire.KindQuery || request.Kind == wire.KindFetch {
+		return request.ValueChoice != wire.ValueNone
+	}
+	return request.Kind.IsLookup()
+}
+
+// queryResponder records a blind write's Query as a read only if the reply discloses a value.
+type queryResponder struct {
+	next     Responder
+	journal  *Journal
+	clientID string
+	record   wire.RecordID
+}
+
+func (r *queryResponder) Respond(reply *wire.Reply) {
+	if len(reply.Value) > 0 {
+		r.journal.appendEntry(wire.EventRead, r.clientID, &r.record, nil)
+	}
+	r.next.Respond(reply)
 }
 
 type storeResponder struct {

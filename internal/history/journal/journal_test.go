@@ -8,6 +8,21 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+type discardedReplies struct{}
+
+func (discardedReplies) Respond(*wire.Reply) {}
+
+// The first blind write of a chart's list asks for the base's marks, and gets no value (0.6 review-6).
+func TestQueryThatReturnsNoValueIsNoRead(t *testing.T) {
+	var journal Journal
+	start := journal.ReadPage(wire.JournalCursor{}).Start
+	request := wire.Request{Kind: wire.KindQuery, ValueChoice: wire.ValueHighest}
+	journal.RecordRequest(access.Principal{ID: "ward", Role: pki.RoleClient}, &request, discardedReplies{}).Respond(&wire.Reply{})
+	if entries := journal.ReadPage(start).Entries; len(entries) > 0 {
+		t.Errorf("the journal has the entries %+v, expected none", entries)
+	}
+}
+
 func TestEveryRequestThatCanReturnAValueIsARead(t *testing.T) {
 	for _, test := range []struct {
 		request       wire.Request
@@ -18,10 +33,12 @@ func TestEveryRequestThatCanReturnAValueIsARead(t *testing.T) {
 		{wire.Request{Kind: wire.KindPrepare, ValueChoice: wire.ValueHighest}, 1},
 		{wire.Request{Kind: wire.KindQuery, ValueChoice: wire.ValueHighest}, 1},
 		{wire.Request{Kind: wire.KindQuery, ValueChoice: wire.ValueNone}, 0},
+		{wire.Request{Kind: wire.KindFetch, ValueChoice: wire.ValueNone}, 0}, // It renews an acknowledgement (0.6 review-6).
 	} {
 		var journal Journal
 		start := journal.ReadPage(wire.JournalCursor{}).Start
-		journal.RecordRequest(access.Principal{ID: "ward", Role: pki.RoleClient}, &test.request, nil)
+		journal.RecordRequest(access.Principal{ID: "ward", Role: pki.RoleClient}, &test.request, discardedReplies{}).
+			Respond(&wire.Reply{Value: []byte("stored")})
 		entries := journal.ReadPage(start).Entries
 		if len(entries) != test.expectedCount || (len(entries) > 0 && entries[0].Event != wire.EventRead) {
 			t.Errorf("a %v with value choice %v has the entries %+v, expected %d reads", test.request.Kind, test.request.ValueChoice, entries, test.expectedCount)

@@ -76,6 +76,8 @@ type Client struct {
 	output    *datagram.Output
 	unflushed []Connection
 	callbacks []func()
+	// transmissions counts the outputs that unlock has taken before isClosed was set, and is still sending.
+	transmissions sync.WaitGroup
 }
 
 // New returns a Client that has contacted no server.
@@ -141,6 +143,10 @@ func (c *Client) unlock() {
 				callback()
 			}
 		})
+	}
+	if output != nil && !c.isClosed {
+		c.transmissions.Add(1)
+		defer c.transmissions.Done()
 	}
 	c.mutex.Unlock()
 	if output != nil {

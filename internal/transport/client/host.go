@@ -78,6 +78,7 @@ func (h *Host) Close() error {
 	h.mutex.Unlock()
 	h.endLookups()
 	if h.HasSocket {
+		h.transmissions.Wait() // The goroutine that has completed a write may still be sending its Commits.
 		h.socket.Close()
 	}
 	h.goroutines.Wait()
