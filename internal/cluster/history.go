@@ -133,6 +133,15 @@ func (c Change) revertMembership(membership Membership) Membership {
 	return membership
 }
 
+// GetOriginalMembership returns m with the membership from before its unfinished change as PreviousServers.
+// Outside a change, that is the current one.
+func (m *Map) GetOriginalMembership() *Map {
+	if former := m.ListFormerMemberships(); len(former) > 0 {
+		return former[len(former)-1]
+	}
+	return m.WithPreviousMembership(m.Membership())
+}
+
 // ListFormerMemberships returns m with each earlier membership of its unfinished change as PreviousServers,
 // the latest first. The members of those groups keep their copies until the change ends.
 func (m *Map) ListFormerMemberships() (former []*Map) {

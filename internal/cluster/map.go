@@ -252,8 +252,13 @@ func (m *Map) GetFirstRecordID(partition uint32) (record wire.RecordID) {
 func (m *Map) GetGroup(partition uint32) []uint16 { return m.placement.getGroup(partition) }
 
 // CountMembers returns how many members of partition are set in isSelected, which is parallel to Servers.
-func (m *Map) CountMembers(partition uint32, isSelected []bool) (count int) {
-	for _, index := range m.GetGroup(partition) {
+func (m *Map) CountMembers(partition uint32, isSelected []bool) int {
+	return CountSelected(m.GetGroup(partition), isSelected)
+}
+
+// CountSelected returns the number of indexes in group that isSelected marks.
+func CountSelected(group []uint16, isSelected []bool) (count int) {
+	for _, index := range group {
 		if isSelected[index] {
 			count++
 		}

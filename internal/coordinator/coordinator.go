@@ -51,6 +51,7 @@ type Coordinator struct {
 	saveWarning  sync.Once // A failed save is repeated with every poll.
 	transport    *transportclient.Host
 	confirmation confirmation
+	firstRefresh firstRefresh
 
 	background     context.Context // ends at Close
 	stopBackground context.CancelFunc
@@ -77,6 +78,10 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.confirmation.extend(time.Since(options.Store.ConfirmedAt()))
 	c.confirmation.trustedUntil.Store(c.confirmation.expiresAt.Load())
+	// A confirmation that is due brings the list too, and an agent exchanges lists with every server.
+	if c.confirmation.isValid() && !options.IsForRepair {
+		c.firstRefresh.done = make(chan struct{})
+	}
 	c.StartTask(c.runMaintenance)
 	c.StartTask(func(ctx context.Context) { options.Credentials.WatchFiles(ctx, options.Logger) })
 	return c, nil

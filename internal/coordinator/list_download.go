@@ -12,10 +12,16 @@ import (
 // maxSmallListBytes bounds a revocation list whose successor every site may send at once.
 const maxSmallListBytes = 64 << 10
 
-// askServer starts the exchange whose answer counts for server. With a large list it first asks for the server's
-// version. An exchange that would download the list then waits for the first such one, for at most downloadTimeout.
+// askServer starts the exchange whose answer counts for server.
 func (c *Coordinator) askServer(clusterMap *cluster.Map, server cluster.Server, downloadTimeout time.Duration, isNeeded func() bool) {
-	recordAnswer := c.newExchangeCallback(clusterMap, server)
+	c.startGatedExchange(server, downloadTimeout, isNeeded, c.newExchangeCallback(clusterMap, server))
+}
+
+// startGatedExchange starts an exchange with server. With a large list it first asks for the server's
+// version. An exchange that would download the list then waits for the first such one, for at most downloadTimeout.
+func (c *Coordinator) startGatedExchange(
+	server cluster.Server, downloadTimeout time.Duration, isNeeded func() bool, recordAnswer func(*wire.Reply, error),
+) {
 	runExchange := func(done func(*wire.Reply, error)) {
 		c.RunExchange(server, rpc.StallTime, c.confirmation.hasRecentAnswer(), isNeeded, done)
 	}

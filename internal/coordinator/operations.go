@@ -73,6 +73,7 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 		return
 	}
+	c.waitForFirstRefresh(ctx, b.Record, timeout)
 	c.Start(&b.Operation)
 	select {
 	case <-b.done:

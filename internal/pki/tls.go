@@ -67,7 +67,8 @@ func (c *Credentials) NewClientTLSConfig(peerID string, peerRole Role, isRevoked
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := c.verifyPeer(state, x509.ExtKeyUsageServerAuth, isRevoked)
-			if err == nil && (peer.ID != peerID || peer.Role != peerRole) {
+			// ErrRevoked must concern the expected peer, and not a host that presents another's certificate.
+			if peer.ID != "" && (peer.ID != peerID || peer.Role != peerRole) {
 				return fmt.Errorf("peer is %s %q, expected %s %q", peer.Role, peer.ID, peerRole, peerID)
 			}
 			return err
@@ -91,7 +92,7 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 		return Identity{}, err
 	}
 	if isRevoked != nil && isRevoked(peer) {
-		return Identity{}, fmt.Errorf("%w: %s %q, serial %s", ErrRevoked, peer.Role, peer.ID, peer.Serial)
+		return peer, fmt.Errorf("%w: %s %q, serial %s", ErrRevoked, peer.Role, peer.ID, peer.Serial)
 	}
 	return peer, peer.CheckValidity(time.Now())
 }

@@ -101,5 +101,36 @@ func (c *change) requireFloors(draft *cluster.Map) error {
 				fmt.Errorf(`too few members of partition %d accept writes; check the agents with "maskstore status"`, partition))
 		}
 	}
+	return c.requireFloorsOfNewMembers(draft)
+}
+
+// requireFloorsOfNewMembers returns an error if a write quorum would depend on the floor of the member that joins,
+// while one that has joined before still awaits its own. This command activates members, but only an agent sets floors.
+func (c *change) requireFloorsOfNewMembers(draft *cluster.Map) error {
+	if len(c.current.PreviousServers) == 0 {
+		return nil
+	}
+	original := c.current.GetOriginalMembership()
+	partitions := listPartitions(findJoins(draft))
+	states := c.replicator.FetchTermStates(c.current, partitions)
+	for _, partition := range partitions {
+		floorCount := 0
+		for _, state := range states[partition] {
+			if state == wire.TermFloored {
+				floorCount++
+			}
+		}
+		_, leaving := draft.GetChange(partition)
+		if floorCount > c.current.Thresholds().WriteQuorum || len(leaving) == 0 || states[partition][leaving[0]] != wire.TermFloored {
+			continue
+		}
+		joined, _ := original.GetChange(partition)
+		for _, id := range joined {
+			if state, hasAnswered := states[partition][id]; hasAnswered && state != wire.TermFloored {
+				return cmp.Or(c.checkConflict(), fmt.Errorf("partition %d would be left without a write quorum: %s has joined it, "+
+					`but accepts no writes until a repair agent reaches it; check the agents with "maskstore status"`, partition, id))
+			}
+		}
+	}
 	return nil
 }

@@ -134,15 +134,25 @@ func (i *Issuer) pullState(ctx context.Context, client *coordinator.Coordinator,
 	return i.exchangeWithAll(ctx, client, false, exchangeRound.requireCurrentState)
 }
 
-// pushRevocations sends the list to all servers. The report omits a server that presents a revoked certificate, or whose
-// ID or site is revoked. Any other one may have a valid certificate that this directory does not know.
-func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator) (RevocationReport, error) {
-	isRevoked := func(result exchangeResult) bool {
-		return i.isRevokedPermanently(result.server) || errors.Is(result.err, pki.ErrRevoked)
+// isServerRevoked reports whether the server of result has no valid certificate. Anybody can present a revoked one, so
+// that counts only if this directory knows no other. A stopped server may have one that this directory does not know.
+func (i *Issuer) isServerRevoked(result exchangeResult) bool {
+	if i.isRevokedPermanently(result.server) {
+		return true
 	}
+	if !errors.Is(result.err, pki.ErrRevoked) {
+		return false
+	}
+	certificates, err := i.findByIDs(result.server.ID)
+	return err == nil && !slices.ContainsFunc(certificates, func(c Certificate) bool { return c.isUsable(time.Now()) })
+}
+
+// pushRevocations sends the list to all servers. The report omits the revoked ones, unless the others
+// are too few to keep a revoked host from every write quorum, and to give each client the list.
+func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator) (RevocationReport, error) {
 	round, err := i.exchangeWithAll(ctx, client, true, func(round exchangeRound) error {
 		for _, result := range round.results {
-			if result.err != nil && !isRevoked(result) {
+			if result.err != nil && !i.isServerRevoked(result) {
 				return result.err
 			}
 		}
@@ -152,7 +162,10 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 		return RevocationReport{}, err
 	}
 	report := RevocationReport{Version: i.store.Revocations().GetVersion(), Unconfirmed: []ServerFailure{}}
-	for _, result := range slices.DeleteFunc(round.results, isRevoked) {
+	if round.requireMembers(round.getIntersectionSize(), exchangeResult.getError) == nil {
+		round.results = slices.DeleteFunc(round.results, i.isServerRevoked)
+	}
+	for _, result := range round.results {
 		if result.err == nil {
 			report.ConfirmedCount++
 		} else {

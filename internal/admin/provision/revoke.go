@@ -95,21 +95,34 @@ func (i *Issuer) isRevokedPermanently(server cluster.Server) bool {
 
 // checkRemainingQuorums fails if selection revokes a further server of a group that then lacks a write quorum.
 // A data directory belongs to one ID, so no new certificate could end that outage.
+// The previous groups of an unfinished change count too, because their write quorums admit the new members.
 func (i *Issuer) checkRemainingQuorums(selection Selection) error {
+	const advice = "revoke the servers with --serial, which allows new certificates, or run cert revoke with --accept-outage"
 	clusterMap := i.store.Map()
-	wasUsable := make([]bool, len(clusterMap.Servers))
-	staysUsable := make([]bool, len(clusterMap.Servers))
-	for index, server := range clusterMap.Servers {
+	if err := i.checkGroups(selection, clusterMap.Servers, clusterMap.GetGroup); err != nil {
+		return fmt.Errorf("nothing was revoked, because %w; %s", err, advice)
+	}
+	if err := i.checkGroups(selection, clusterMap.PreviousServers, clusterMap.GetPreviousGroup); err != nil {
+		return fmt.Errorf("nothing was revoked, because the unfinished membership change needs the previous groups, and there %w; "+
+			"finish that change with cluster apply first, %s", err, advice)
+	}
+	return nil
+}
+
+// checkGroups takes a function that returns indexes into servers.
+func (i *Issuer) checkGroups(selection Selection, servers []cluster.Server, getGroup func(partition uint32) []uint16) error {
+	wasUsable := make([]bool, len(servers))
+	staysUsable := make([]bool, len(servers))
+	for index, server := range servers {
 		wasUsable[index] = !i.isRevokedPermanently(server)
 		staysUsable[index] = wasUsable[index] && !selection.coversHost(server.ID, server.Site)
 	}
+	clusterMap := i.store.Map()
 	writeQuorum := clusterMap.Thresholds().WriteQuorum
 	for partition := range uint32(clusterMap.PartitionCount) {
-		count := clusterMap.CountMembers(partition, staysUsable)
-		if count < writeQuorum && count < clusterMap.CountMembers(partition, wasUsable) {
-			return fmt.Errorf("nothing was revoked, because partition %d would permanently have %d servers, and needs %d; "+
-				"revoke the servers with --serial, which allows new certificates, or run cert revoke with --accept-outage",
-				partition, count, writeQuorum)
+		group := getGroup(partition)
+		if count := cluster.CountSelected(group, staysUsable); count < writeQuorum && count < cluster.CountSelected(group, wasUsable) {
+			return fmt.Errorf("partition %d would permanently have %d servers, and needs %d", partition, count, writeQuorum)
 		}
 	}
 	return nil

@@ -2,9 +2,11 @@ package provision
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 )
@@ -80,4 +82,40 @@ func TestPermanentLossOfAWriteQuorumNeedsConsent(t *testing.T) {
 	f.check(err)
 	_, err = f.revokeLocally(Selection{Sites: sites, IDs: []string{"gateway"}}) // It revokes no further server.
 	f.check(err)
+}
+
+// publishReplacement signs the first epoch of a change that replaces the first server by one at site.
+func (f fixture) publishReplacement(site string) (former []cluster.Server) {
+	current := f.store.Map()
+	servers := slices.Clone(current.Servers)
+	servers[0] = cluster.Server{ID: "replacement", Site: site, Address: "replacement.example:7400"}
+	next, err := cluster.SignMap(current.NewSuccessor(servers, current.Servers), f.authority.Key())
+	f.check(err)
+	f.check(f.store.PublishMap(next))
+	return current.Servers
+}
+
+// A new member gets its floor only from a write quorum of the previous group (0.6 cluster-1).
+func TestRevocationKeepsTheWriteQuorumsOfAnUnfinishedChange(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.revokeLocally(Selection{IDs: []string{f.Map().Servers[0].ID}})
+	f.check(err)
+	former := f.publishReplacement("new-site")
+	_, err = f.revokeLocally(Selection{Sites: []string{former[1].Site}})
+	f.expectError(err, "unfinished membership change")
+}
+
+// 0.6 cluster-8
+func TestUndoRevokesNoSiteThatOnlyTheUnfinishedChangeHad(t *testing.T) {
+	f := newFixture(t)
+	publicKey, _, err := ed25519.GenerateKey(nil)
+	f.check(err)
+	former := f.publishReplacement("clinic")
+	_, err = f.Issue(pki.Identity{ID: "ward", Role: pki.RoleClient, Site: "clinic"}, publicKey, time.Hour)
+	f.check(err)
+	removal, err := f.PlanSiteRemoval(former, nil)
+	f.check(err)
+	if expected := (SiteRemoval{{Site: "clinic", CertificateCount: 1}}); !slices.Equal(removal, expected) {
+		t.Errorf("the removal is %+v, expected %+v", removal, expected)
+	}
 }

@@ -66,11 +66,16 @@ func (r SiteRemoval) ListSitesToRevoke() (sites []string) {
 }
 
 // PlanSiteRemoval returns the sites that a change to the servers in target removes, and those of an interrupted change.
-// Each will be revoked, unless it is in keptSites or has only servers, which can access no record of another host.
+// Each will be revoked, unless it is in keptSites, has only servers, which can access no record of another host,
+// or got its first server in the unfinished change, whose undo must restore the former state.
 func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (SiteRemoval, error) {
 	sites, err := i.loadRemovedSites()
 	if err != nil {
 		return nil, err
+	}
+	establishedSites := slices.Clone(sites)
+	for _, server := range i.store.Map().GetOriginalMembership().PreviousServers {
+		establishedSites = append(establishedSites, server.Site)
 	}
 	for _, server := range i.store.Map().Membership().ListTargetServers() {
 		sites = append(sites, server.Site)
@@ -101,7 +106,8 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 	}
 	var removal SiteRemoval
 	for _, site := range sites {
-		removed, err := i.planRemovedSite(site, certificates, containsSite(keptSites, site))
+		isKept := containsSite(keptSites, site) || !containsSite(establishedSites, site)
+		removed, err := i.planRemovedSite(site, certificates, isKept)
 		if err != nil {
 			return nil, err
 		}

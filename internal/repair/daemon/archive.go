@@ -52,6 +52,14 @@ func newArchiveHandler[Input any](
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
+		// This agent may have been stopped or cut off during a revocation, which only the servers confirm.
+		if err := d.coordinator.RefreshRevocations(request.Context()); err != nil {
+			http.Error(writer, "the archive cannot check the caller's certificate: "+err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		if !d.admitCaller(writer, request) {
+			return
+		}
 		if !d.archiveUsers.TryRLock() {
 			http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
 			return
@@ -66,7 +74,9 @@ func newArchiveHandler[Input any](
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		_ = json.NewEncoder(writer).Encode(output) // The caller sees a truncated body.
+		if d.admitCaller(writer, request) { // The output may include a write that has followed a revocation.
+			_ = json.NewEncoder(writer).Encode(output) // The caller sees a truncated body.
+		}
 	}
 }
 

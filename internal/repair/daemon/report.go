@@ -28,8 +28,22 @@ const (
 	maxConnectionCount = 1024
 )
 
-// serveReport answers over mutual TLS until ctx ends. Each request has its own
-// connection, and so its own check of the revocation list.
+// admitCaller refuses the request if its certificate has expired or was revoked since the handshake.
+func (d *daemon) admitCaller(writer http.ResponseWriter, request *http.Request) (isAdmitted bool) {
+	caller, err := pki.GetPeerIdentity(*request.TLS)
+	if err == nil {
+		err = caller.CheckValidity(time.Now())
+	}
+	if err == nil && d.Store().IsRevoked(caller) {
+		err = pki.ErrRevoked
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusForbidden)
+	}
+	return err == nil
+}
+
+// serveReport answers over mutual TLS until ctx ends.
 func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger *slog.Logger) error {
 	credentials, store, mux := d.Credentials, d.Store(), http.NewServeMux()
 	mux.HandleFunc("GET "+reportPath, func(writer http.ResponseWriter, _ *http.Request) {
@@ -42,7 +56,12 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 	mux.Handle("POST "+distribution.MapPath, distribution.NewMapHandler(store))
 	mux.HandleFunc("GET "+distribution.ConfirmationPath, d.coordinator.ServeConfirmation)
 	d.addArchiveRoutes(mux)
-	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if d.admitCaller(writer, request) {
+			mux.ServeHTTP(writer, request)
+		}
+	})
+	server := &http.Server{Handler: handler, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 	maxCount := min(max(transportserver.GetDescriptorLimit()/4, connectionlimit.MaxAuxiliaryCount), maxConnectionCount)
 	server.ConnState = (&connectionlimit.Limit{MaxCount: maxCount}).RecordState
 	server.SetKeepAlivesEnabled(false)

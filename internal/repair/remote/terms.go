@@ -62,19 +62,41 @@ func (c *Caller) FindPartitionsWithoutFloors(clusterMap *cluster.Map, skipped ..
 	}
 	floorCounts := make([]int, clusterMap.PartitionCount)
 	isOpen := func(partition uint32) bool { return lacksFloors[partition] }
-	c.visitPartitionBatches(clusterMap, clusterMap.Servers, isOpen, func(server cluster.Server, partitions []uint32) error {
+	c.visitTermStates(clusterMap, isOpen, func(_ cluster.Server, partition uint32, state wire.TermState) {
+		if state == wire.TermFloored {
+			floorCounts[partition]++
+			lacksFloors[partition] = floorCounts[partition] < clusterMap.Thresholds().WriteQuorum
+		}
+	})
+	return lacksFloors
+}
+
+// FetchTermStates returns, for each of partitions, the states that its members report, by their IDs.
+func (c *Caller) FetchTermStates(clusterMap *cluster.Map, partitions []uint32) map[uint32]map[string]wire.TermState {
+	states := make(map[uint32]map[string]wire.TermState, len(partitions))
+	for _, partition := range partitions {
+		states[partition] = map[string]wire.TermState{}
+	}
+	isSelected := func(partition uint32) bool { return states[partition] != nil }
+	c.visitTermStates(clusterMap, isSelected, func(server cluster.Server, partition uint32, state wire.TermState) {
+		states[partition][server.ID] = state
+	})
+	return states
+}
+
+func (c *Caller) visitTermStates(clusterMap *cluster.Map, isSelected func(uint32) bool, visit func(cluster.Server, uint32, wire.TermState)) {
+	c.visitPartitionBatches(clusterMap, clusterMap.Servers, isSelected, func(server cluster.Server, partitions []uint32) error {
 		request := NewReportTermsRequest(partitions)
 		request.Map = clusterMap.ID()
 		reply, err := c.Call(server, request)
-		for index, partition := range partitions {
-			if err == nil && reply.Terms.Reports[index].State == wire.TermFloored {
-				floorCounts[partition]++
-				lacksFloors[partition] = floorCounts[partition] < clusterMap.Thresholds().WriteQuorum
-			}
+		if err != nil {
+			return err
 		}
-		return err
+		for index, partition := range partitions {
+			visit(server, partition, reply.Terms.Reports[index].State)
+		}
+		return nil
 	})
-	return lacksFloors
 }
 
 // SetFloors sends each server in bootIDs the floor term for those of its partitions that isSelected accepts.
