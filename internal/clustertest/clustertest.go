@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/slowtest"
 )
@@ -27,6 +28,7 @@ var (
 
 // Main runs the tests and then removes the binaries. A package that uses BuildBinary or Start calls it from TestMain.
 func Main(m *testing.M) {
+	corelock.Share()
 	var err error
 	if binaryDirectory, err = os.MkdirTemp("", "maskstore-binaries-"); err != nil {
 		panic(err)
@@ -70,7 +72,8 @@ func buildBinary(name string) (string, error) {
 // registerSources stats the binary's source files. The test cache records the files that a test
 // accesses, so a change to a package that only the binary imports then invalidates a cached result.
 func registerSources(packagePath string) error {
-	const format = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	const format = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}` +
+		`{{range .EmbedFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
 	output, err := exec.Command("go", "list", "-deps", "-f", format, packagePath).Output()
 	if err != nil {
 		return fmt.Errorf("list the sources of %s: %w", packagePath, err)

@@ -9,10 +9,14 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/devcluster"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	corelock.Reserve()
+	clustertest.Main(m)
+}
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -7,12 +7,16 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/harness/report"
 	"pickett.example/maskstore/internal/harness/scenario"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	corelock.Reserve()
+	clustertest.Main(m)
+}
 
 // loadScenario reads a shipped scenario, reduced to a size that a small machine can run.
 // Limits on speed are removed: they are checked by the full scenarios.

@@ -5,10 +5,14 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/slowtest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	corelock.Reserve()
+	clustertest.Main(m)
+}
 
 func TestOneServerAnswersASaturatingAndAPacedLoad(t *testing.T) {
 	slowtest.SkipIfShort(t)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/slowtest"
 )
 
@@ -16,6 +17,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	corelock.Share()
 	debug.SetGCPercent(GCPercent)
 	debug.SetMemoryLimit(MemoryLimitBytes)
 	os.Exit(m.Run())

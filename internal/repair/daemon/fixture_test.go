@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
@@ -28,7 +29,10 @@ const (
 	operationTimeout  = time.Minute
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	corelock.Reserve()
+	clustertest.Main(m)
+}
 
 // fixture is a cluster of nine server processes at b=2.
 type fixture struct {

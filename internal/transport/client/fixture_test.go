@@ -13,6 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -27,7 +28,10 @@ const (
 	testTimeout = 30 * time.Second
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	corelock.Reserve()
+	goleak.VerifyTestMain(m)
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {

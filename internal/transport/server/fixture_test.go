@@ -12,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/tlsconn"
@@ -19,7 +20,10 @@ import (
 
 const serverID = "server-1"
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	corelock.Reserve()
+	goleak.VerifyTestMain(m)
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -1,0 +1,12 @@
+package engine
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/corelock"
+)
+
+func TestMain(m *testing.M) {
+	corelock.Share()
+	m.Run()
+}
