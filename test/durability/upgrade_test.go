@@ -216,7 +216,9 @@ func testClusterOpensWhole(t *testing.T, r release) {
 	f.requireReleasedRecords(f.ClientConfigPath())
 }
 
-func TestReleasedBackupRestores(t *testing.T) { runForEachRelease(t, allReleases, testBackupRestores) }
+func TestReleasedBackupRestores(t *testing.T) {
+	runForEachRelease(t, append(slices.Clone(allReleases), sixthRelease), testBackupRestores)
+}
 
 func testBackupRestores(t *testing.T, r release) {
 	released, root := unpackRelease(t, r)

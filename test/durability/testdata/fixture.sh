@@ -6,7 +6,7 @@ set -euo pipefail
 maskstore=$(realpath "$1") output=$(realpath "$2") base_port=${3:-27480}
 cd "$(mktemp -d)"
 export MASKSTORE_CONFIG=cluster/admin.toml
-put_flags=()
+put_flags=() gateway_flags=()
 mkdir expected
 
 start_cluster() {
@@ -46,7 +46,7 @@ END
   put_record compacted-1 50
   printf 'through the gateway' >expected/gateway
   curl --fail --silent -X PUT -H "Authorization: Bearer $(cat cluster/gateway.token)" --data-binary @expected/gateway \
-    "http://127.0.0.1:$base_port/v1/records/gateway"
+    "${gateway_flags[@]}" "http://127.0.0.1:$base_port/v1/records/gateway"
 }
 
 create_bundles() {

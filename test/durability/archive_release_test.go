@@ -1,0 +1,90 @@
+package durability
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore"
+)
+
+// This file opens what release 0.6.0 was the first to store: request tables, archives, erasures, tokens and fleet records.
+
+func startSixthRelease(t *testing.T) (f *fixture, root string) {
+	f, root = unpackRelease(t, sixthRelease)
+	for _, server := range f.Servers {
+		if recordCount, incompleteCount := f.startServer(server); recordCount < len(f.expected) || incompleteCount > 0 {
+			t.Fatalf("%s has %d records and %d incomplete partitions, expected at least %d and 0",
+				server.ID, recordCount, incompleteCount, len(f.expected))
+		}
+	}
+	requireNoError(t, errors.Join(f.Start(f.ctx), f.WaitUntilActive(f.ctx)))
+	return f, root
+}
+
+// requireOutput runs an administrator's command, and fails unless that succeeds and prints expected.
+func (f *fixture) requireOutput(expected string, arguments ...string) {
+	f.t.Helper()
+	if output, err := f.newCommand(arguments...).CombinedOutput(); err != nil || !strings.Contains(string(output), expected) {
+		f.t.Errorf("%q printed %q with error %v, expected %q", arguments, output, err, expected)
+	}
+}
+
+func readText(t *testing.T, pathElements ...string) string {
+	return strings.TrimSpace(string(readFile(t, filepath.Join(pathElements...))))
+}
+
+func TestReleasedRecordsTokensAndHistoryOpenWhole(t *testing.T) {
+	f, root := startSixthRelease(t)
+	f.requireReleasedRecords(filepath.Join(root, "bundles", "ward", "client.toml"))
+	for name, isAccepted := range map[string]bool{"scoped": true, "revoked": false} {
+		if body := f.fetchURL(f.GatewayURL()+"/v1/records/edited", readText(t, root, "tokens", name)); (body == "second") != isAccepted {
+			t.Errorf("the token %q reads %q, expected access: %t", name, body, isAccepted)
+		}
+	}
+	f.requireOutput("first", "get", "edited", "--version", readText(t, root, "versions", "first"))
+	if output, err := f.newCommand("get", "erased", "--version", readText(t, root, "versions", "erased")).Output(); err == nil {
+		t.Errorf("the erased version reads as %q", output)
+	}
+
+	client := f.openClient(f.ClientConfigPath())
+	defer client.Close()
+	version, err := maskstore.ParseVersion(readText(t, root, "versions", "second"))
+	requireNoError(t, err)
+	_, err = client.PutIf(f.ctx, "edited", version, []byte("third"))
+	requireNoError(t, err)
+	f.requireOutput("Records written: 0.", "fleet", "publish")
+}
+
+func TestReleasedChartsKeepTheirIDsAndLedgers(t *testing.T) {
+	f, root := startSixthRelease(t)
+	token, err := f.ReadGatewayToken()
+	requireNoError(t, err)
+	served := regexp.MustCompile(`/fhir/(AllergyIntolerance/[^"]+)".*?"text":"(\w+)"`).FindAllStringSubmatch(readText(t, root, "allergy-search.json"), -1)
+	if len(served) != 2 {
+		t.Fatalf("the released search has the resources %q, expected two", served)
+	}
+	for _, match := range served {
+		if body := f.fetchURL(f.GatewayURL()+"/fhir/"+match[1], token); !strings.Contains(body, match[2]) {
+			t.Errorf("%s is %q, expected the allergy to %s", match[1], body, match[2])
+		}
+	}
+	f.requireOutput("", "import", "undo", "north-2")
+	f.requireOutput(readText(t, root, "prescriptions-before-import.json"), "get", "Patient/42/MedicationRequest")
+	manifest := filepath.Join(root, "exports", "incremental", "manifest.json")
+	f.requireOutput("run north-", "import", "--source", "north", "--shared-patient-ids", "--manifest", manifest)
+	f.requireOutput("shellfish", "get", "Patient/42/AllergyIntolerance")
+}
+
+func TestReleasedErasureOutlastsARestore(t *testing.T) {
+	f, root := startSixthRelease(t)
+	requireNoError(t, os.Remove(filepath.Join(f.Directory, "admin", "erasures.json"))) // The cluster's own list must suffice.
+	f.requireOutput("", "restore", filepath.Join(root, "records.backup"))
+	output, _ := f.newCommand("erase", "status").CombinedOutput() // It fails until the archive has confirmed the list.
+	if !strings.Contains(string(output), "71 records") {
+		t.Errorf("erase status printed %q, expected the released erasure", output)
+	}
+}
