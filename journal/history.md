@@ -51,7 +51,7 @@ Not built: a scan of the versions that precede an archive's first start, and a l
 
 The test of a stolen workstation later failed once, because a blind write under `Patient/` was listed as a read only in some runs. Its Query counted if it asked for a value, which the client probably requests from only b+1 members, who can include the liars.
 Counting no Query did not help, because such a write can also send a Prepare or a Fetch, and it let any client read unlisted. A reviewer had it reverted.
-The manual allows that row, so the test accepts it for its two blind writes, and is exact otherwise.
+The test then accepted that row for its two blind writes, which [hid a bug](bugs/audit-lists-blind-writes-as-reads.md).
 
 ## The tester's leads
 

@@ -88,9 +88,13 @@ func openDatabase(
 	if encoded != nil {
 		err = json.Unmarshal(encoded, &state)
 	}
-	if err == nil && (state.FormatVersion != formatVersion || state.ClusterID != clusterID) {
+	isSupported := state.FormatVersion >= firstFormatVersion && state.FormatVersion <= formatVersion
+	if err == nil && (!isSupported || state.ClusterID != clusterID) {
 		err = fmt.Errorf("it has format %d and belongs to cluster %s, expected format %d and cluster %s",
 			state.FormatVersion, state.ClusterID, formatVersion, clusterID)
+	}
+	if err == nil && state.FormatVersion == firstFormatVersion {
+		err = d.migrateErasures()
 	}
 	if err == nil {
 		err = d.loadErasures()

@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -60,7 +59,7 @@ func (d database) deleteExpiredVersions(ctx context.Context, cutoff time.Time, r
 	for commits.First(); commits.Valid() && ctx.Err() == nil; commits.Next() {
 		key := bytes.Clone(commits.Key())
 		id := decodeVersionKey(key[len(end)-1:])
-		mayBeDropped := binary.BigEndian.Uint64(commits.Value()) < d.getGeneration(id.record)
+		mayBeDropped := decodeCommitEpoch(commits.Value()) < d.getGeneration(id.record)
 		expiries.Go(func() error {
 			if mayBeDropped {
 				current, err := readCurrent(ctx, id.record)
