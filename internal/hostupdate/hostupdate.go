@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"filippo.io/age"
 	"filippo.io/age/agessh"
@@ -52,17 +51,13 @@ func Sign(certificatePEM []byte, secrets *envelope.Secrets, authorityKey ed25519
 	return format.Sign(update{string(certificatePEM), secrets.ListValueKeyIDs(), encrypted}, authorityKey)
 }
 
-// IsCurrent reports whether document is a result of Sign with the same certificate and value keys.
-func IsCurrent(document, certificatePEM []byte, secrets *envelope.Secrets, authorityKey ed25519.PublicKey) bool {
+// Describe verifies a result of Sign, and returns what it delivers.
+func Describe(document []byte, authorityKey ed25519.PublicKey) (certificatePEM []byte, keyIDs []envelope.KeyID, err error) {
 	var parsed update
-	return format.Parse(document, authorityKey, &parsed) == nil &&
-		parsed.CertificatePEM == string(certificatePEM) && slices.Equal(parsed.ValueKeyIDs, secrets.ListValueKeyIDs())
-}
-
-// HasValueKey reports whether document is a result of Sign that delivers keyID.
-func HasValueKey(document []byte, keyID envelope.KeyID, authorityKey ed25519.PublicKey) bool {
-	var parsed update
-	return format.Parse(document, authorityKey, &parsed) == nil && slices.Contains(parsed.ValueKeyIDs, keyID)
+	if err := format.Parse(document, authorityKey, &parsed); err != nil {
+		return nil, nil, err
+	}
+	return []byte(parsed.CertificatePEM), parsed.ValueKeyIDs, nil
 }
 
 // Install verifies document, adds its value keys to keyring, and saves its certificate if that expires later.

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/hostupdate"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -31,6 +33,7 @@ type Publication struct {
 	certificates []issued.Certificate
 	secrets      *envelope.Secrets
 	signingKey   ed25519.PrivateKey
+	isRecipient  func(issued.Certificate) bool
 }
 
 // NewPublication collects the secrets and the certificates of admin.toml. It needs the servers to confirm the revocations.
@@ -44,10 +47,10 @@ func NewPublication(ctx context.Context, admin config.Client) (Publication, erro
 		return Publication{}, err
 	}
 	secrets, certificates, err := issuer.PreparePublication(ctx)
-	return Publication{certificates: certificates, secrets: secrets, signingKey: authority.Key()}, err
+	return Publication{certificates: certificates, secrets: secrets, signingKey: authority.Key(), isRecipient: issuer.IsRecipient}, err
 }
 
-// CountHosts returns how often Publish calls reportHost.
+// CountHosts returns the number of hosts that the administrator's directory has. Publish may find more.
 func (p Publication) CountHosts() int { return len(p.certificates) }
 
 // Report is the result of Publish.
@@ -60,15 +63,28 @@ type Report struct {
 // It may be interrupted and repeated.
 func (p Publication) Publish(ctx context.Context, store *records.Store, reportHost func()) (Report, error) {
 	// The marker comes first, so that CheckActivation also notices an interrupted first publication.
-	isWritten := func(document []byte) bool { return len(document) > 0 }
-	encodeMarker := func() ([]byte, error) { return []byte(markerText), nil }
-	if _, err := ensureRecord(ctx, store, markerKey, isWritten, encodeMarker); err != nil {
+	_, err := updateRecord(ctx, store, markerKey, func(document []byte) ([]byte, error) {
+		if len(document) > 0 {
+			return nil, nil
+		}
+		return []byte(markerText), nil
+	})
+	if err == nil {
+		err = addToIndex(ctx, store, p.certificates, p.signingKey)
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	hosts, err := addPublishedHosts(ctx, store, p.certificates, p.getAuthorityKey(), p.isRecipient)
+	if err != nil {
 		return Report{}, err
 	}
 	var writtenCount atomic.Int64
-	err := visitHosts(ctx, p.certificates, func(ctx context.Context, certificate issued.Certificate) error {
+	err = visitConcurrently(ctx, hosts, func(ctx context.Context, certificate issued.Certificate) error {
 		defer reportHost()
-		hasWritten, err := p.publishToHost(ctx, store, certificate)
+		hasWritten, err := updateRecord(ctx, store, hostupdate.FormatKey(certificate.Identity), func(document []byte) ([]byte, error) {
+			return p.mergeDocument(document, certificate)
+		})
 		if hasWritten {
 			writtenCount.Add(1)
 		}
@@ -77,45 +93,87 @@ func (p Publication) Publish(ctx context.Context, store *records.Store, reportHo
 	if err != nil {
 		return Report{}, err
 	}
-	return Report{HostCount: len(p.certificates), WrittenCount: int(writtenCount.Load())}, nil
+	return Report{HostCount: len(hosts), WrittenCount: int(writtenCount.Load())}, nil
 }
 
-func (p Publication) publishToHost(ctx context.Context, store *records.Store, certificate issued.Certificate) (hasWritten bool, err error) {
-	isCurrent := func(document []byte) bool {
-		return hostupdate.IsCurrent(document, certificate.PEM, p.secrets, p.signingKey.Public().(ed25519.PublicKey))
-	}
-	signDocument := func() ([]byte, error) { return hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey) }
-	return ensureRecord(ctx, store, hostupdate.FormatKey(certificate.Identity), isCurrent, signDocument)
+func (p Publication) getAuthorityKey() ed25519.PublicKey {
+	return p.signingKey.Public().(ed25519.PublicKey)
 }
 
-// ensureRecord stores the result of encodeDocument unless isCurrent accepts the record's value.
-func ensureRecord(
-	ctx context.Context, store *records.Store, key string, isCurrent func([]byte) bool, encodeDocument func() ([]byte, error),
-) (hasWritten bool, err error) {
-	// An interrupted write could otherwise still replace the document that this call accepts or stores.
-	if _, err := store.FenceRecord(ctx, key); err != nil {
-		return false, fmt.Errorf("write %s: %w", key, err)
-	}
-	document, err := readDocument(ctx, store, key)
-	if err != nil || isCurrent(document) {
-		return false, err
-	}
-	if document, err = encodeDocument(); err == nil {
-		_, err = store.Write(ctx, records.WriteRequest{Key: key, Change: records.Put{Value: document}, IsBulk: true})
-	}
+// publishedUpdate is what a host's record delivers.
+type publishedUpdate struct {
+	certificate issued.Certificate
+	keyIDs      []envelope.KeyID
+}
+
+func parsePublished(document []byte, authorityKey ed25519.PublicKey) (published publishedUpdate, isSigned bool) {
+	certificatePEM, keyIDs, err := hostupdate.Describe(document, authorityKey)
 	if err != nil {
-		return false, fmt.Errorf("write %s: %w", key, err)
+		return published, false
 	}
-	return true, nil
+	identity, publicKey, err := pki.ParseCertificate(certificatePEM)
+	return publishedUpdate{issued.Certificate{Identity: identity, PublicKey: publicKey, PEM: certificatePEM}, keyIDs}, err == nil
 }
 
-// readDocument returns nil for a value that does not decrypt, because a breached client may have stored anything.
-func readDocument(ctx context.Context, store *records.Store, key string) ([]byte, error) {
+// mergeDocument returns the successor of a host's document, or nil if that has all that p delivers. A slower or restored
+// publisher therefore withdraws no renewal, and no key unless it has another new one, which only a lost directory causes.
+func (p Publication) mergeDocument(document []byte, certificate issued.Certificate) ([]byte, error) {
+	published, isSigned := parsePublished(document, p.getAuthorityKey())
+	// A breached client may have copied another host's document.
+	if !isSigned || hostupdate.FormatKey(published.certificate.Identity) != hostupdate.FormatKey(certificate.Identity) {
+		return hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey)
+	}
+	isRenewal := certificate.NotAfter.After(published.certificate.NotAfter) || !p.isRecipient(published.certificate)
+	if !isRenewal {
+		certificate = published.certificate
+	}
+	keyIDs := p.secrets.ListValueKeyIDs()
+	addsKey := slices.ContainsFunc(keyIDs, func(id envelope.KeyID) bool { return !slices.Contains(published.keyIDs, id) })
+	switch {
+	case !addsKey && !isRenewal:
+		return nil, nil
+	case !addsKey && len(published.keyIDs) > len(keyIDs):
+		return nil, fmt.Errorf("it has the value keys %v, and the secrets file had only %v at the start; "+
+			"if the other keys are lost, run \"maskstore key add\" first", published.keyIDs, keyIDs)
+	}
+	return hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey)
+}
+
+// updateRecord stores the result of getSuccessor unless that is nil, and calls it again if another write intervenes.
+func updateRecord(
+	ctx context.Context, store *records.Store, key string, getSuccessor func(document []byte) ([]byte, error),
+) (hasWritten bool, err error) {
+	for {
+		// An interrupted write could otherwise still replace the document that this call accepts.
+		if _, err := store.FenceRecord(ctx, key); err != nil {
+			return false, fmt.Errorf("write %s: %w", key, err)
+		}
+		current, err := readDocument(ctx, store, key)
+		if err != nil {
+			return false, err
+		}
+		document, err := getSuccessor(current.Value)
+		if err == nil && document == nil {
+			return false, nil
+		}
+		if err == nil {
+			_, err = store.Replace(ctx, current.Version, envelope.Plaintext{Key: key, Value: document})
+		}
+		if err == nil {
+			return true, nil
+		} else if !errors.Is(err, records.ErrConflict) {
+			return false, fmt.Errorf("write %s: %w", key, err)
+		}
+	}
+}
+
+// readDocument returns no Value if that does not decrypt, because a breached client may have stored anything.
+func readDocument(ctx context.Context, store *records.Store, key string) (records.Record, error) {
 	record, err := store.Read(ctx, key)
 	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
-		return nil, fmt.Errorf("read %s: %w", key, err)
+		return record, fmt.Errorf("read %s: %w", key, err)
 	}
-	return record.Value, nil
+	return record, nil
 }
 
 // CheckActivation returns an error if Publish has ever run in the cluster, but has not delivered keyID to every host.
@@ -137,29 +195,32 @@ func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.K
 		return err
 	}
 	recipients, err := issuer.ListRecipients()
+	if err == nil {
+		recipients, err = addPublishedHosts(ctx, store, recipients, authority.PublicKey(), issuer.IsRecipient)
+	}
 	if err != nil {
 		return err
 	}
-	return visitHosts(ctx, recipients, func(ctx context.Context, certificate issued.Certificate) error {
-		document, err := readDocument(ctx, store, hostupdate.FormatKey(certificate.Identity))
-		if err == nil && !hostupdate.HasValueKey(document, keyID, authority.PublicKey()) {
+	return visitConcurrently(ctx, recipients, func(ctx context.Context, certificate issued.Certificate) error {
+		key := hostupdate.FormatKey(certificate.Identity)
+		record, err := readDocument(ctx, store, key)
+		published, _ := parsePublished(record.Value, authority.PublicKey())
+		if err == nil && (!slices.Contains(published.keyIDs, keyID) || hostupdate.FormatKey(published.certificate.Identity) != key) {
 			return fmt.Errorf("value key %s is not published to every host: %s lacks it", keyID, certificate.ID)
 		}
 		return err
 	})
 }
 
-// visitHosts calls visit concurrently for each certificate, and stops at the first error.
-func visitHosts(
-	ctx context.Context, certificates []issued.Certificate, visit func(context.Context, issued.Certificate) error,
-) error {
-	hosts, hostsCtx := errgroup.WithContext(ctx)
-	hosts.SetLimit(concurrency)
-	for _, certificate := range certificates {
-		if hostsCtx.Err() != nil {
+// visitConcurrently calls visit for each of items, and stops at the first error.
+func visitConcurrently[Item any](ctx context.Context, items []Item, visit func(context.Context, Item) error) error {
+	visits, visitsCtx := errgroup.WithContext(ctx)
+	visits.SetLimit(concurrency)
+	for _, item := range items {
+		if visitsCtx.Err() != nil {
 			break
 		}
-		hosts.Go(func() error { return visit(hostsCtx, certificate) })
+		visits.Go(func() error { return visit(visitsCtx, item) })
 	}
-	return errors.Join(hosts.Wait(), ctx.Err())
+	return errors.Join(visits.Wait(), ctx.Err())
 }

@@ -31,9 +31,15 @@ func (i *Issuer) ListRecipients() ([]issued.Certificate, error) {
 	var recipients []issued.Certificate
 	current, err := i.ListCurrent()
 	for _, certificate := range current {
-		if certificate.Role == pki.RoleClient && certificate.isUsable(time.Now()) {
+		if i.IsRecipient(certificate.Certificate) {
 			recipients = append(recipients, certificate.Certificate)
 		}
 	}
 	return recipients, err
+}
+
+// IsRecipient reports whether certificate is a client's, and is neither revoked nor expired.
+func (i *Issuer) IsRecipient(certificate issued.Certificate) bool {
+	described := Certificate{Certificate: certificate, IsRevoked: i.store.IsRevoked(certificate.Identity)}
+	return certificate.Role == pki.RoleClient && described.isUsable(time.Now())
 }

@@ -2,6 +2,7 @@ package provision_test
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -12,10 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/fleet"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/records"
 )
 
 var workstationCount = flag.Int("workstations", 5, "size of the fleet in TestFleetGetsRenewalsAndKeysWithoutAFailedCall")
@@ -148,5 +152,50 @@ func TestPublicationIsNeitherExportedNorPreventsTheSuspensionOfAnEmptyCluster(t 
 	c.runCommand(0, "restore", "backup")
 	if _, store := c.openAdminStore(); store.Map().Recovery.ResumedEpoch == 0 {
 		t.Errorf("map is %s, expected the end of a suspension", store.Map().Signed())
+	}
+}
+
+// 0.6 cluster-5
+func TestSlowPublicationWithdrawsNoKey(t *testing.T) {
+	c := startCluster(t)
+	configPath := c.createWorkstation("ward")
+	admin, clusterStore := c.openAdminStore()
+	slow, err := fleet.NewPublication(t.Context(), admin)
+	c.check(err)
+	keyID := c.addValueKey()
+	c.runCommand(0, "fleet", "publish")
+	c.runCommand(0, "key", "activate", keyID)
+
+	credentials, _, err := admin.Open()
+	c.check(err)
+	keyring, err := admin.LoadKeyring(clusterStore.Map())
+	c.check(err)
+	client, err := coordinator.Open(t.Context(), coordinator.Options{Credentials: credentials, Store: clusterStore})
+	c.check(err)
+	store := records.NewStore(client, keyring)
+	defer store.Close()
+	_, err = slow.Publish(t.Context(), store, func() {})
+	c.check(err)
+	c.putRecord("latest")
+	c.expectRecord("latest", "--config", configPath)
+}
+
+// 0.6 cluster-6
+func TestRestoredDirectoryKeepsRenewalsAndReachesLaterHosts(t *testing.T) {
+	c := startCluster(t)
+	renewedPath := c.createExpiringWorkstation("renewed")
+	restored := getConfigFlag(c.copyAdminDirectory(c.Directory))
+	laterPath := c.createWorkstation("later")
+	c.runCommand(0, "cert", "renew", "renewed", "--dir", "renewals")
+	c.runCommand(0, "fleet", "publish")
+
+	var added struct{ ID string }
+	c.check(json.Unmarshal(c.runCommand(0, "key", "add", "--json", restored), &added))
+	c.runCommand(0, "fleet", "publish", restored)
+	c.runCommand(0, "key", "activate", added.ID, restored)
+	c.putRecord("latest", "--config", renewedPath)
+	c.expectRecord("latest", "--config", laterPath)
+	if isRenewed, _ := c.inspectHostFiles(renewedPath); !isRenewed {
+		t.Error("the workstation has not got its published renewal")
 	}
 }
