@@ -67,7 +67,10 @@ func runErase(command *cobra.Command, eraser *erasure.Eraser, request erasure.Re
 	var result erasure.Result
 	action := "erased"
 	if isConfirmed {
-		result, err = eraser.Erase(command.Context(), request)
+		err = eraser.RunExclusively(command.Context(), func(eraser *erasure.Eraser) (err error) {
+			result, err = eraser.Erase(command.Context(), request)
+			return err
+		})
 	} else {
 		action = "would erase"
 		result.Keys, err = eraser.FindKeys(command.Context(), request)

@@ -80,8 +80,19 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 	if result.HistoryErr != nil {
 		command.PrintErrf("Warning: the backup is complete, but restore will not know that it is the latest: %v\n", result.HistoryErr)
 	}
+	warnOfOverlap(command, result.Summary)
+	if result.HasReassignment {
+		command.PrintErrln("Warning: charts have changed their persons during the export, and a restore skips those; take another backup")
+	}
 	return errors.Join(err, printReport(command, result.Summary, func() error {
 		printBackupSummary(command.OutOrStdout(), "exported", result.Summary)
 		return nil
 	}))
+}
+
+func warnOfOverlap(command *cobra.Command, summary backup.Summary) {
+	if sources := summary.OverlappedSources; len(sources) > 0 {
+		command.PrintErrf("Warning: the export overlapped an unfinished import or another bulk command, "+
+			"so its restore opens a conflict of the sources %q\n", sources)
+	}
 }

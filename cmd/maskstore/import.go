@@ -230,7 +230,10 @@ func runImport(command *cobra.Command, flags importFlags) error {
 			options.OnConflict = func(conflict merge.Conflict) error {
 				return errors.Join(addToReport(conflict), addLine(fhirimport.ConflictLine{Source: flags.input.Source, Conflict: conflict}))
 			}
-			result, err = cluster.Import(command.Context(), source, options)
+			result, err = cluster.RunImport(command.Context(), flags.input.Source, options,
+				func(cluster *fhirimport.Cluster) (fhirimport.ImportResult, error) {
+					return cluster.Import(command.Context(), source, options)
+				})
 			return err
 		})
 		return result, err

@@ -65,10 +65,11 @@ An entry that a client has edited since becomes a conflict. After an interruptio
 		Example: "  maskstore import undo --dry-run north-12\n  maskstore import undo north-12",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if _, _, err := fhirimport.ParseRunID(arguments[0]); err != nil {
+			source, _, err := fhirimport.ParseRunID(arguments[0])
+			if err != nil {
 				return usageError{err}
 			}
-			return flags.runRevision(command, importReport{isUndo: true},
+			return flags.runRevision(command, source, importReport{isUndo: true},
 				func(cluster *fhirimport.Cluster, options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
 					return cluster.Undo(command.Context(), arguments[0], flags.temporaryDirectory, options)
 				})
@@ -100,7 +101,7 @@ After an interruption, run it again.`,
 			for _, argument := range arguments {
 				sourceIDs = append(sourceIDs, strings.TrimPrefix(argument, "Patient/"))
 			}
-			return flags.runRevision(command, importReport{},
+			return flags.runRevision(command, source, importReport{},
 				func(cluster *fhirimport.Cluster, options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
 					return cluster.Unbind(command.Context(), source, sourceIDs, flags.temporaryDirectory, options)
 				})
@@ -164,6 +165,7 @@ func (f *revisionFlags) addFlags(command *cobra.Command) {
 // runRevision connects to the cluster, calls run, and prints report with the result.
 func (f *revisionFlags) runRevision(
 	command *cobra.Command,
+	source string,
 	report importReport,
 	run func(*fhirimport.Cluster, fhirimport.ImportOptions) (fhirimport.ImportResult, error),
 ) error {
@@ -174,6 +176,7 @@ func (f *revisionFlags) runRevision(
 	defer cluster.Close()
 	options := fhirimport.ImportOptions{Options: f.options, IsDryRun: f.isDryRun, ReviewedChartIDs: f.reviewedChartIDs}
 	return runAndReport(command, report, options, func(options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
-		return run(cluster, options)
+		return cluster.RunBindingCommand(command.Context(), source, options,
+			func(cluster *fhirimport.Cluster) (fhirimport.ImportResult, error) { return run(cluster, options) })
 	})
 }

@@ -108,6 +108,7 @@ func newRootCommand() *cobra.Command {
 		newImportCommand(),
 		newExportCommand(),
 		newRestoreCommand(),
+		newAbandonCommand(),
 		newEraseCommand(),
 	})
 	markRunErrors(root)

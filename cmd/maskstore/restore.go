@@ -81,6 +81,7 @@ func runVerification(command *cobra.Command, input backup.Input) error {
 }
 
 func printVerification(command *cobra.Command, summary backup.Summary) error {
+	warnOfOverlap(command, summary)
 	return printReport(command, summary, func() error {
 		printBackupSummary(command.OutOrStdout(), "verified", summary)
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/status"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/daemon"
 )
@@ -28,10 +29,13 @@ keep a write quorum and a repair agent could activate the servers again. It stop
 		Example: "  maskstore status\n  maskstore status --can-stop s3 --can-stop-site site-7",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			report, err := collectStatus(command, getTimeout(command))
+			session, err := openSession(command)
 			if err != nil {
 				return err
 			}
+			defer session.coordinator.Close()
+			report := session.collectStatus(command, getTimeout(command))
+			session.readUnfinishedCommand(command, report)
 			if len(stoppedServers)+len(stoppedSites) > 0 {
 				if err := report.CheckStop(stoppedServers, stoppedSites); err != nil {
 					return usageError{err}
@@ -57,18 +61,33 @@ func collectStatus(command *cobra.Command, timeout time.Duration) (*status.Repor
 		return nil, err
 	}
 	defer session.coordinator.Close()
+	return session.collectStatus(command, timeout), nil
+}
+
+func (s session) readUnfinishedCommand(command *cobra.Command, report *status.Report) {
+	keyring, err := s.config.LoadKeyring(s.store.Map())
+	if err != nil {
+		report.CommandError = err.Error()
+		return
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), getTimeout(command))
+	defer cancel()
+	report.ReadUnfinishedCommand(ctx, records.NewStore(s.coordinator, keyring))
+}
+
+func (s session) collectStatus(command *cobra.Command, timeout time.Duration) *status.Report {
 	report := status.Collect(command.Context(), status.Options{
-		Coordinator: session.coordinator,
-		Identity:    session.credentials.Identity(),
-		Agents:      session.config.RepairAgents,
+		Coordinator: s.coordinator,
+		Identity:    s.credentials.Identity(),
+		Agents:      s.config.RepairAgents,
 		Timeout:     timeout,
 		FetchReport: func(ctx context.Context, agent cluster.Server) (agent.Report, error) {
-			return daemon.FetchReport(ctx, session.credentials, session.store, agent)
+			return daemon.FetchReport(ctx, s.credentials, s.store, agent)
 		},
 	})
 	// The store writes only on a change, and map_file may already have the servers' map.
-	if session.store.CheckFiles() != nil && report.CountReachableServers() > report.Faults {
-		_ = session.store.Reload() // A read-only state directory must not hide the report.
+	if s.store.CheckFiles() != nil && report.CountReachableServers() > report.Faults {
+		_ = s.store.Reload() // A read-only state directory must not hide the report.
 	}
-	return report, nil
+	return report
 }

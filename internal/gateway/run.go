@@ -78,6 +78,7 @@ func Serve(ctx context.Context, client *maskstore.Client, file config.Gateway, o
 	// and a supervisor would kill a gateway whose /livez did not respond.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	go h.replaySpool(ctx, file.StateDirectory)
+	go newCommandGauge(registry, records.GetStore(client)).pollRecord(ctx)
 	group.Go(func() error { defer cancel(); return serveHTTP(untilShutdown, listener, h) })
 	group.Go(func() error { return monitor.Serve(ctx, file.MonitorListen, registry, ready.check) })
 	group.Go(func() error { h.auditLog.FlushPeriodically(ctx); return nil })

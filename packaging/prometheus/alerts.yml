@@ -98,6 +98,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Operations through {{ $labels.instance }} are failing."
+      - alert: MaskstoreCommandUnfinished
+        expr: max by (kind) (maskstore_gateway_unfinished_command) == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "A bulk command of the kind {{ $labels.kind }} is unfinished, and keeps others from starting."
       - alert: MaskstoreTokenExpiring
         expr: 0 < maskstore_gateway_token_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: warning}

@@ -27,3 +27,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: repair-1}
             exp_annotations: {summary: "repair-1 cannot save the disk positions with which it detects restored disks."}
+  - name: a bulk command is reported once it has been unfinished for two hours
+    interval: 1m
+    input_series:
+      - series: maskstore_gateway_unfinished_command{instance="gateway", kind="restore"}
+        values: 1x130
+    alert_rule_test:
+      - {alertname: MaskstoreCommandUnfinished, eval_time: 119m}
+      - alertname: MaskstoreCommandUnfinished
+        eval_time: 122m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: restore}
+            exp_annotations: {summary: "A bulk command of the kind restore is unfinished, and keeps others from starting."}

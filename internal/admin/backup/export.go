@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 )
@@ -19,6 +20,8 @@ type ExportResult struct {
 	Summary
 	// Each is the first error of its kind among the omitted records, or nil.
 	UnavailableErr, UndecryptableErr error `json:"-"`
+	// HasReassignment means that a chart may have changed its person during the export. A restore skips such a chart.
+	HasReassignment bool `json:"-"`
 }
 
 // Export writes a backup to output while the cluster serves clients. Both the list of
@@ -33,14 +36,16 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Opt
 		return result, err
 	}
 	listIdleSources := c.Ledgers.WatchSources(ctx, options)
+	charts := c.watchCharts(ctx, options, startedAt)
 	result.Header = archive.Header{ClusterID: clusterMap.ClusterID, StartedAt: startedAt, Epoch: clusterMap.Epoch}
 	writer, err := archive.NewWriter(output, c.Keyring, clusterMap.ValueKeyID, result.Header)
 	if err != nil {
 		return result, err
 	}
-	err = c.RunFullScan(ctx, clusterMap, options, func(record bulk.Record, readErr error) error {
-		if envelope.IsHostKey(record.Key) { // Restoring it would withdraw the later value keys from a host.
-			return nil
+	var sources []string
+	addRecord := func(record bulk.Record, readErr error) error {
+		if source, path := bulk.ParseStateKey(record.Key); path == bulk.SourceStatePath {
+			sources = append(sources, source)
 		}
 		if errors.Is(readErr, records.ErrUndecryptable) {
 			result.UndecryptableErr = cmp.Or(result.UndecryptableErr, readErr)
@@ -49,11 +54,27 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Opt
 		}
 		result.addRecord(record)
 		return writer.WriteRecord(record)
+	}
+	lockID := c.Keyring.GetRecordID(commandlock.Key).String()
+	err = c.RunFullScan(ctx, clusterMap, options, func(record bulk.Record, readErr error) error {
+		isLock := record.Key == commandlock.Key || (record.IsOmitted && record.Key == lockID)
+		// Restoring a host's record would withdraw the later value keys from that host.
+		if isLock || envelope.IsHostKey(record.Key) || charts.deferShard(record) {
+			return nil
+		}
+		return addRecord(record, readErr)
 	})
+	if err == nil {
+		result.HasReassignment, err = charts.visitShards(ctx, addRecord)
+	}
 	if err != nil {
 		return result, err
 	}
 	slices.Sort(result.OmittedRecordIDs)
-	err = writer.Finish(listIdleSources()...)
+	idleSources := listIdleSources()
+	result.setOverlappedSources(sources, idleSources)
+	// Without an import, the time of the reassignment comes from a wrong clock.
+	result.HasReassignment = result.HasReassignment && len(result.OverlappedSources) > 0
+	err = writer.Finish(idleSources...)
 	return result, cmp.Or(context.Cause(ctx), err)
 }

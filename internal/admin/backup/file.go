@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -88,7 +90,15 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 		return nil, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	b.Summary.Header, b.idleSources, b.keylessTombstones = reader.Header, reader.IdleSources, reader.KeylessTombstones
+	if reader.Header.Epoch != 0 { // Earlier formats list no idle source.
+		b.Summary.setOverlappedSources(slices.Collect(maps.Keys(b.sourceStates)), b.idleSources)
+	}
 	return b, nil
+}
+
+// formatID returns a text that distinguishes b from other backups. The cluster stores it, so its format must not change.
+func (b *Backup) formatID() string {
+	return fmt.Sprint(b.Summary.ClusterID, " ", b.Summary.StartedAt.UnixNano(), " ", b.Summary.Checksum)
 }
 
 // Close closes the file.

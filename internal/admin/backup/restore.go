@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,12 @@ var ErrOtherPerson = errors.New("their charts have or had other persons than in 
 var ErrUnknownHistory = errors.New("they may be older or newer than the backup's, because a recovery followed the backup or release 0.2.0 restored them; " +
 	"--dry-run lists them as unknown-history, and --overwrite --key KEY replaces one")
 
+// isFinished reports whether a restore that has returned err has handled every selected record.
+func isFinished(err error) bool {
+	keepsValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson)
+	return err == nil || keepsValues || errors.Is(err, ErrUnappliedDeletions)
+}
+
 func (o RestoreOptions) hasSelection() bool { return len(o.Keys)+len(o.Prefixes) > 0 }
 
 // getSelector returns a function that reports whether o selects a key.
@@ -76,24 +83,38 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 		recordCount = -1
 	}
 	restorer := newStateRestorer(c, source, options)
+	if options.Part.Count > 0 {
+		if finished, err := restorer.waitForSuspension(ctx); finished != nil || err != nil {
+			return cmp.Or(finished, &receipt{}).Counts, err
+		}
+	}
+	if err := restorer.acquireLock(ctx); err != nil {
+		return bulk.Counts{}, err
+	}
 	hasReceipt, err := restorer.beginPart(ctx)
 	if err == nil {
 		err = restorer.beginRestore(ctx)
 	}
 	if err != nil {
-		return bulk.Counts{}, err
+		return bulk.Counts{}, restorer.cancelLock(ctx, err)
 	}
-	t := &tally{options: options, bar: progress.NewBar(options.Progress, "restoring", recordCount, "records")}
+	counts, err := restorer.restorePhases(ctx, recordCount, hasReceipt)
+	return counts, restorer.finishLock(ctx, err)
+}
+
+// restorePhases follows beginRestore. With hasReceipt, it writes only the sources' states.
+func (s *stateRestorer) restorePhases(ctx context.Context, recordCount int64, hasReceipt bool) (bulk.Counts, error) {
+	t := &tally{options: s.options, bar: progress.NewBar(s.options.Progress, "restoring", recordCount, "records")}
 	// The sources' states come first, because they hold the conflicts that the other writes cause.
-	err = restorer.restoreRecords(ctx, t, restorer.visitSourceStates)
+	err := s.restoreRecords(ctx, t, s.visitSourceStates)
 	for phase := chart.WritePhase(0); err == nil && !hasReceipt && phase < chart.PhaseCount; phase++ {
-		err = restorer.restoreRecords(ctx, t, func(ctx context.Context, visit func(bulk.Record) error) error {
-			return restorer.visitPhase(ctx, phase, visit)
+		err = s.restoreRecords(ctx, t, func(ctx context.Context, visit func(bulk.Record) error) error {
+			return s.visitPhase(ctx, phase, visit)
 		})
 	}
 	_ = t.bar.Exit() // a progress bar's output is optional
 	if err == nil {
-		err = restorer.finishRestore(ctx, t)
+		err = s.finishRestore(ctx, t)
 	}
 	if err != nil {
 		return t.counts, t.counts.DescribeInterruption(err)

@@ -96,8 +96,7 @@ func (s *suspension) restoreRecords(ctx context.Context) error {
 	defer c.Close()
 	c.ErasureLogPath = erasure.GetLogPath(s.Configuration)
 	counts, err := c.Restore(ctx, s.source, s.Options)
-	keepsValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson)
-	if err == nil || keepsValues || errors.Is(err, ErrUnappliedDeletions) {
+	if isFinished(err) {
 		s.result = Result{Stage: StageFinished, Summary: s.source.Summary, Counts: counts}
 	}
 	return err

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
@@ -34,6 +35,9 @@ const (
 
 var errOtherRestore = errors.New("another restore or a recovery has begun meanwhile; " +
 	"run all parts again, with the same backup, number of parts and --overwrite")
+
+var errNoSuspension = errors.New("the cluster has records and no suspended partition, so no record was written; " +
+	"--part needs an empty cluster, or one that awaits a restore after recover")
 
 // Part selects one of Count disjoint sets of a backup's records. Number starts at 1. The zero Part has all records.
 type Part struct{ Number, Count int }
@@ -117,16 +121,10 @@ func (s *stateRestorer) discardReceipts(ctx context.Context) error {
 	})
 }
 
-// beginPart sets s.restoreID, and reports whether the part already has its receipt.
+// beginPart reports whether the part already has its receipt.
 func (s *stateRestorer) beginPart(ctx context.Context) (isFinished bool, err error) {
 	if s.options.Part.Count == 0 {
 		return false, s.discardReceipts(ctx)
-	}
-	if role := s.store.Identity.Role; role != pki.RoleAdmin {
-		return false, fmt.Errorf("the certificate has the role %s, but a part of a restore needs the role admin", role)
-	}
-	if err := s.waitForSuspension(ctx); err != nil {
-		return false, err
 	}
 	if s.options.Part.finishesRestore() {
 		// Only this part has the administrator's list. The receipts then tell the others that they may read it.
@@ -145,40 +143,71 @@ func (s *stateRestorer) beginPart(ctx context.Context) (isFinished bool, err err
 	return isFinished, err
 }
 
-// waitForSuspension sets s.restoreID once part 1 or a recovery has suspended partitions.
-// Every other part also waits until part 1 has begun to restore this backup into them.
-func (s *stateRestorer) waitForSuspension(ctx context.Context) error {
+// waitForSuspension sets s.restoreID once part 1 or a recovery has suspended partitions. Every other part also waits
+// until part 1 has begun to restore this backup into them. If all parts have finished and the suspension
+// has ended, it returns what the part has reported.
+func (s *stateRestorer) waitForSuspension(ctx context.Context) (finished *receipt, err error) {
+	if role := s.store.Identity.Role; role != pki.RoleAdmin {
+		return nil, fmt.Errorf("the certificate has the role %s, but a part of a restore needs the role admin", role)
+	}
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		current, err := s.readReceipts(ctx) // A read updates the map.
 		if err != nil {
-			return err
+			return nil, err
 		}
-		clusterMap, summary := s.store.Store.Map(), s.source.Summary
+		clusterMap, stored := s.store.Store.Map(), decodeReceipts(current)
+		s.restoreID = restoreID{
+			Format: receiptsFormat, ClusterID: clusterMap.ClusterID,
+			RecoveredEpoch: clusterMap.Recovery.RecoveredEpoch, ResumedEpoch: clusterMap.Recovery.ResumedEpoch,
+			Backup: s.source.formatID(), PartCount: s.options.Part.Count, Overwrites: s.options.Overwrite,
+		}
+		begun := stored.Restore
+		begun.ResumedEpoch = s.restoreID.ResumedEpoch // The end of the suspension has changed it.
 		switch {
 		case clusterMap.Recovery.CountSuspendedPartitions() > 0:
-			s.restoreID = restoreID{
-				Format: receiptsFormat, ClusterID: clusterMap.ClusterID,
-				RecoveredEpoch: clusterMap.Recovery.RecoveredEpoch, ResumedEpoch: clusterMap.Recovery.ResumedEpoch,
-				Backup:    fmt.Sprint(summary.ClusterID, " ", summary.StartedAt.UnixNano(), " ", summary.Checksum),
-				PartCount: s.options.Part.Count, Overwrites: s.options.Overwrite,
+			if isReady, err := s.hasFirstPartBegun(ctx, stored); isReady || err != nil {
+				return nil, err
 			}
-			begun := decodeReceipts(current).Restore
-			begun.PartCount = s.restoreID.PartCount
-			begun.Overwrites = s.restoreID.Overwrites
-			if s.options.Part.finishesRestore() || begun == s.restoreID {
-				return nil
-			}
+		case begun == s.restoreID:
+			return stored.getFinalReceipt(s.options.Part)
 		case s.options.Part.finishesRestore():
-			return errors.New("the cluster has records and no suspended partition, so no record was written; " +
-				"--part needs an empty cluster, or one that awaits a restore after recover")
+			return nil, errNoSuspension
 		}
 		if isFirstAttempt {
 			s.printNotice("waiting for part 1 to suspend the cluster")
 		}
 		if !clock.Sleep(ctx, pollInterval) {
-			return context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// hasFirstPartBegun is always true for part 1. A part with a receipt writes nothing, so it needs no holder of the lock.
+func (s *stateRestorer) hasFirstPartBegun(ctx context.Context, stored receipts) (bool, error) {
+	_, hasReceipt := stored.Finished[s.options.Part.Number]
+	if s.options.Part.finishesRestore() || (hasReceipt && stored.Restore == s.restoreID) {
+		return true, nil
+	}
+	begun := stored.Restore
+	begun.PartCount = s.restoreID.PartCount
+	begun.Overwrites = s.restoreID.Overwrites
+	if begun != s.restoreID {
+		return false, nil
+	}
+	_, isHeld, err := commandlock.JoinCommand(ctx, s.store, s.describeCommand())
+	return isHeld, err
+}
+
+// getFinalReceipt returns what part has reported of a restore whose suspension has ended.
+func (r receipts) getFinalReceipt(part Part) (*receipt, error) {
+	sum, missingNumbers := r.sumReceipts()
+	switch {
+	case len(missingNumbers) > 0:
+		return nil, errNoSuspension
+	case part.finishesRestore():
+		return &sum, nil
+	}
+	return new(r.Finished[part.Number]), nil
 }
 
 // finishPart stores own, unless the part has a receipt. For part 1, it then waits for the other parts.

@@ -88,6 +88,8 @@ func TestPartsEndTheSuspensionOnlyWhenAllHaveFinished(t *testing.T) {
 		t.Fatalf("part 1 returned %v and %s, expected the counts of all %d records", err, output, patientCount)
 	}
 	target.CheckValue(0, "peanut")
+	other.CheckCommand(restore+"2/3", 0, "skipped") // 0.6 restore-12
+	admin.CheckCommand(restore+"1/3", 0, "skipped")
 	if actual, expected := target.exportBackup().Summary, source.exportBackup().Summary; actual.Checksum != expected.Checksum {
 		t.Errorf("the target has %+v, expected %+v", actual, expected)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -36,7 +37,8 @@ func (s *stateRestorer) visitPhase(ctx context.Context, phase chart.WritePhase, 
 	isSelected := s.options.getSelector()
 	_, err := s.source.VisitRecords(func(record bulk.Record) error {
 		_, path := bulk.ParseStateKey(record.Key)
-		isExcluded := record.IsOmitted || path == bulk.SourceStatePath || record.Key == receiptsKey || record.Key == bulk.ErasuresKey
+		isNeverCopied := record.Key == receiptsKey || record.Key == bulk.ErasuresKey || record.Key == commandlock.Key
+		isExcluded := record.IsOmitted || path == bulk.SourceStatePath || isNeverCopied
 		if isExcluded || !isSelected(record.Key) || !s.options.Part.hasKey(record.Key) || chart.GetWritePhase(record.Key, record.Value) != phase {
 			return ctx.Err()
 		}

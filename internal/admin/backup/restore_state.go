@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -22,10 +23,11 @@ type stateRestorer struct {
 	scan      deletionScan
 	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
 	deletionsErr error
-	erasures     bulk.Erasures // those that the backup may predate
-	restoreID    restoreID     // zero without a part
-	wasAbsent    atomic.Bool   // the cluster lacked the record that was last compared
-	recordCount  atomic.Int64  // for readInterval
+	erasures     bulk.Erasures     // those that the backup may predate
+	restoreID    restoreID         // zero without a part
+	lock         *commandlock.Lock // nil in a dry run, and in every part but the first
+	wasAbsent    atomic.Bool       // the cluster lacked the record that was last compared
+	recordCount  atomic.Int64      // for readInterval
 }
 
 func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
@@ -56,8 +58,12 @@ func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
 		BackupTime:       s.source.Summary.StartedAt.UnixMicro(),
 		SourceStates:     s.source.sourceStates,
 		HasLegacyHistory: s.source.hasLegacyHistory,
-		MayHaveDiverged:  s.restorer.mayHaveDiverged,
-		NewCopy:          s.restorer.newCopy,
+		FollowsRecovery:  s.restorer.followsRecovery(),
+		IsOutdated: func(current records.Record, record bulk.Record) bool {
+			return s.restorer.compareRecords(current, record, s.restorer.newProvenance(record), false).isOutdated
+		},
+		MayHaveDiverged: s.restorer.mayHaveDiverged,
+		NewCopy:         s.restorer.newCopy,
 		VisitRecords: func(visit func(bulk.Record) error) error {
 			_, err := s.source.VisitRecords(func(record bulk.Record) error {
 				if !bulk.IsStateKey(record.Key) && !s.options.Part.hasKey(record.Key) {

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"slices"
+
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 )
@@ -14,6 +16,17 @@ type Summary struct {
 	Checksum         bulk.Checksum `json:"checksum"`
 	StateRecordCount int64         `json:"importStateRecords"`
 	OmittedRecordIDs []string      `json:"omittedRecordIds,omitempty"` // of the records that the export could not read
+	// OverlappedSources had an import or another bulk command during the export, so a restore opens their conflicts.
+	OverlappedSources []string `json:"overlappedSources,omitempty"`
+}
+
+func (s *Summary) setOverlappedSources(sources, idleSources []string) {
+	s.OverlappedSources = nil
+	for _, source := range slices.Sorted(slices.Values(sources)) {
+		if !slices.Contains(idleSources, source) {
+			s.OverlappedSources = append(s.OverlappedSources, source)
+		}
+	}
 }
 
 func (s *Summary) addRecord(record bulk.Record) {

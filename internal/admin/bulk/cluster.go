@@ -22,6 +22,9 @@ type RecordStore interface {
 	Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
 	RestoreValue(ctx context.Context, base wire.Version, restored records.RestoredValue) (wire.Version, error)
 	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
+	UpdateWithGuard(
+		ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error), guard func() error,
+	) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
 	FenceRecord(ctx context.Context, key string) (wire.Version, error)
 	Close() error

@@ -9,9 +9,14 @@ import (
 
 // Ledgers is what export, restore and erase need to know about import's own records. Package fhirimport implements it.
 type Ledgers interface {
+	// WithCluster returns the Ledgers that use the connection c.
+	WithCluster(c *Cluster) Ledgers
 	// WatchSources is called before an export reads its first record. The result is called after the last one. It
 	// lists the sources that had no import in between, so that their ledgers in the backup agree with its lists.
 	WatchSources(ctx context.Context, options Options) (listIdleSources func() []string)
+	// FindLastReassignment reports whether record lists the persons of charts. If so, it returns when
+	// one of those charts last changed its person, in Unix microseconds, or 0.
+	FindLastReassignment(record envelope.Plaintext) (reassignedAt int64, isChartShard bool)
 	// BeginRestore is called before a restore writes the first record of its backup.
 	BeginRestore(ctx context.Context, restore Restore) (LedgerGuard, error)
 	// IsDamaged reports whether import can no longer read its own record with key.
@@ -45,6 +50,10 @@ type Restore struct {
 	VisitRecords func(visit func(Record) error) error
 	// IsRestoredFromSameCluster reports whether current is unchanged since the restore of a backup of this backup's cluster.
 	IsRestoredFromSameCluster func(current records.Record) bool
+	// FollowsRecovery means that the backup is the cluster's own, which may have lost records since.
+	FollowsRecovery bool
+	// IsOutdated reports whether the backup's record replaces current even without Overwrite.
+	IsOutdated func(current records.Record, record Record) bool
 	// MayHaveDiverged reports whether clients could write after a recovery that followed the backup.
 	MayHaveDiverged func() bool
 	// NewCopy returns a successor of current that has value, and that a newer backup can still replace.

@@ -79,6 +79,15 @@ func (s StorePool) Update(ctx context.Context, key string, change func(records.R
 	return RetryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Update(ctx, key, change) })
 }
 
+// UpdateWithGuard implements RecordStore.
+func (s StorePool) UpdateWithGuard(
+	ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error), guard func() error,
+) (records.Record, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) {
+		return s.selectStore(ctx).UpdateWithGuard(ctx, key, change, guard)
+	})
+}
+
 // IsSlotUnused implements RecordStore.
 func (s StorePool) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
 	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotUnused(ctx, key, slot) })

@@ -152,6 +152,11 @@ func (b *batch) runForEach(ctx context.Context, lists []*listUpdate, step func(c
 }
 
 func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
+	if b.hasRestoredLists && !b.options.IsDryRun { // A stopped restore or revert may have a write in flight.
+		if _, err := b.Records.FenceRecord(ctx, list.Key); err != nil {
+			return err
+		}
+	}
 	current, err := b.Records.Read(ctx, list.Key)
 	b.listSize.AddSample(len(current.Value))
 	list.isUndecryptable = errors.Is(err, records.ErrUndecryptable)

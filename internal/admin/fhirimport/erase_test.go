@@ -13,6 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
@@ -206,9 +207,11 @@ func TestErasureDuringARestoreMustBeRepeated(t *testing.T) {
 	source := f.beginBackup().Finish()
 	f.testCluster = newNamedCluster(t, "second")
 	f.eraser = f.newEraser(f.eraser.LogPath)
-	f.Memory.InterceptWrite = func(_ string, write func() error) error {
-		f.Memory.InterceptWrite = nil
-		f.erasePatient()
+	f.Memory.InterceptWrite = func(key string, write func() error) error {
+		if key != commandlock.Key {
+			f.Memory.InterceptWrite = nil
+			f.erasePatient() // without the lock, as an earlier release does
+		}
 		return write()
 	}
 	_, err := f.Restore(t.Context(), source, backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}})

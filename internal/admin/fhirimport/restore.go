@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -22,10 +23,20 @@ import (
 
 func isRestoredLists(problem sourceProblem) bool { return problem.Kind == problemRestoredLists }
 
-// WatchSources relies on every import first writing its source's state.
+// WithCluster implements bulk.Ledgers.
+func (*Cluster) WithCluster(c *bulk.Cluster) bulk.Ledgers { return &Cluster{c} }
+
+// WatchSources relies on every import first writing its source's state. A restore, an erasure
+// or a revert may write the lists of any source, so no source is idle beside one of those.
 func (c *Cluster) WatchSources(ctx context.Context, options bulk.Options) (listIdleSources func() []string) {
+	store := &bulk.StateStore{Cluster: c.Cluster, Options: options}
+	initialLock, initialErr := commandlock.ReadStateWithTimeout(ctx, store)
 	initialVersions := c.readSourceVersions(ctx, options)
 	return func() (sources []string) {
+		lock, err := commandlock.ReadStateWithTimeout(ctx, store)
+		if initialErr != nil || err != nil || lock.HasBlockedImportsSince(initialLock) {
+			return nil
+		}
 		for source, version := range c.readSourceVersions(ctx, options) {
 			if version == initialVersions[source] {
 				sources = append(sources, source)
@@ -134,7 +145,7 @@ func readStateRecord(
 		return current, false, bulk.DescribeRecordError(key, err)
 	case strings.HasPrefix(path, "undo/"), strings.HasPrefix(path, "unlisted/"):
 		return current, false, nil // import replaces the first, and reports a conflict for the second
-	case strings.HasPrefix(key, chartShardPrefix) && path == "":
+	case isChartShardKey(key):
 		return current, current.Deleted || !bulk.IsDecodable[chartShard](current.Plaintext), nil
 	case key == registryKey:
 		return current, current.Deleted || !bulk.IsDecodable[registry](current.Plaintext), nil

@@ -1,12 +1,9 @@
 package fhirimport
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -110,52 +107,4 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error
 		}
 	}
 	return cache.isReassigned[chartID], nil
-}
-
-// findForeignCharts finds the charts that have one person in another cluster's backup, and another one in this cluster.
-// It reads the backup once more, unless this cluster has no sources.
-func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
-	if s.IsOwnBackup {
-		return nil
-	}
-	if sources, _, err := readStateRecord(ctx, s.store, registryKey); err != nil || !sources.Exists() {
-		return err
-	}
-	return bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
-		return s.VisitRecords(func(record bulk.Record) error {
-			_, path := bulk.ParseStateKey(record.Key)
-			isChartShard := strings.HasPrefix(record.Key, chartShardPrefix) && path == ""
-			if record.IsOmitted || (!isChartShard && !chart.IsPatientKey(record.Key)) {
-				return ctx.Err()
-			}
-			record.Value = bytes.Clone(record.Value)
-			return submit(bulk.Task{ValueBytes: len(record.Value), Run: func(ctx context.Context) error {
-				return s.comparePersons(ctx, record.Plaintext)
-			}})
-		})
-	})
-}
-
-// comparePersons compares a Patient record or a chart shard of the backup with the cluster's.
-func (s *ledgerGuard) comparePersons(ctx context.Context, saved envelope.Plaintext) error {
-	current, err := s.store.Records.Read(ctx, saved.Key)
-	if errors.Is(err, records.ErrUndecryptable) || (err == nil && s.IsRestoredFromSameCluster(current)) {
-		return nil
-	} else if err != nil {
-		return bulk.DescribeRecordError(saved.Key, err)
-	}
-	if chart.IsPatientKey(saved.Key) {
-		if identity.ParsePatientRecord(saved.Value).Contradicts(identity.ParsePatientRecord(current.Value)) {
-			s.foreignCharts.Store(chart.ParsePatientID(saved.Key), true)
-		}
-		return nil
-	}
-	savedShard, _, _ := bulk.DecodeState[chartShard](saved) // a damaged shard names nobody
-	currentShard, _, _ := bulk.DecodeState[chartShard](current.Plaintext)
-	for chartID, chart := range savedShard.Charts {
-		if chart.Contradicts(currentShard.Charts[chartID]) {
-			s.foreignCharts.Store(chartID, true)
-		}
-	}
-	return nil
 }

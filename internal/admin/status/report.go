@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/domainloss"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -38,6 +39,9 @@ type Report struct {
 	SuspendedRecords []wire.RecordID `json:"suspended_records,omitempty"`
 	// SuspendedPartitionCount partitions await a restore.
 	SuspendedPartitionCount int `json:"suspended_partition_count,omitempty"`
+	// UnfinishedCommand keeps other bulk commands from starting. CommandError says why it is unknown.
+	UnfinishedCommand *commandlock.Holder `json:"unfinished_command,omitempty"`
+	CommandError      string              `json:"command_error,omitempty"`
 
 	Servers      []Server `json:"servers"` // parallel to the map's servers
 	RepairAgents []Agent  `json:"repair_agents"`

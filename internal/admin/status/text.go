@@ -54,6 +54,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	r.writeBacklog(table)
 	r.writeFindings(table)
+	r.writeUnfinishedCommand(table)
 	for _, certificate := range r.ExpiringCertificates {
 		fmt.Fprintf(table, "Certificate of %s expires on %s.\n", certificate.ID, certificate.Expiry.Format(time.DateOnly))
 	}

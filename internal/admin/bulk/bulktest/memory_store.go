@@ -69,6 +69,19 @@ func (s *MemoryStore) Update(ctx context.Context, key string, change func(record
 	return UpdateByReplace(ctx, s, key, change)
 }
 
+// UpdateWithGuard is Update with a guard.
+func (s *MemoryStore) UpdateWithGuard(
+	ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error), guard func() error,
+) (records.Record, error) {
+	return s.Update(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		next, err := change(current)
+		if err == nil {
+			err = guard()
+		}
+		return next, err
+	})
+}
+
 // UpdateByReplace implements Update with the Read and Replace of s.
 func UpdateByReplace(ctx context.Context, s bulk.RecordStore, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
 	for {

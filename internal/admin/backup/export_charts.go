@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/commandlock"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// If a chart changes its person during an export, the backup may have lists of both persons.
+// So export reads the chart shards after all lists: they then show export and restore that this has happened.
+
+// chartWatch belongs to one export.
+type chartWatch struct {
+	store         *bulk.StateStore
+	ledgers       bulk.Ledgers
+	startedAt     time.Time
+	initialHolder *commandlock.Holder
+	// reassignmentTimes has, by the key of each deferred shard, its last reassignment when the scan read it.
+	reassignmentTimes map[string]int64
+}
+
+func (c *Cluster) watchCharts(ctx context.Context, options bulk.Options, startedAt time.Time) *chartWatch {
+	store := &bulk.StateStore{Cluster: c.Cluster, Options: options}
+	lock, _ := commandlock.ReadStateWithTimeout(ctx, store) // That record must never stop a backup.
+	return &chartWatch{
+		store: store, ledgers: c.Ledgers, startedAt: startedAt, initialHolder: lock.Holder, reassignmentTimes: map[string]int64{},
+	}
+}
+
+// deferShard reports whether record is a chart shard, which visitShards will then read again.
+func (w *chartWatch) deferShard(record bulk.Record) bool {
+	reassignedAt, isShard := w.ledgers.FindLastReassignment(record.Plaintext)
+	if isShard {
+		w.reassignmentTimes[record.Key] = reassignedAt
+	}
+	return isShard
+}
+
+// visitShards follows the scan, and calls visit as bulk.Cluster.RunFullScan does.
+// It reports whether a chart may have changed its person since the export began.
+func (w *chartWatch) visitShards(ctx context.Context, visit func(bulk.Record, error) error) (hasReassignment bool, err error) {
+	var mutex sync.Mutex // guards visit and hasReassignment
+	earliest := w.getEarliestTime(ctx).UnixMicro()
+	readShard := func(ctx context.Context, key string) error {
+		record, err := w.store.ReadRegisters(ctx, []wire.RecordID{w.store.Keyring.GetRecordID(key)}, w.store.Options.GetTimeout())
+		reassignedAt, _ := w.ledgers.FindLastReassignment(record.Plaintext)
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasReassignment = hasReassignment || reassignedAt > earliest || reassignedAt > w.reassignmentTimes[key]
+		if record.Key == "" {
+			return err
+		}
+		return visit(record, err)
+	}
+	err = bulk.RunTasks(ctx, w.store.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+		for _, key := range slices.Sorted(maps.Keys(w.reassignmentTimes)) {
+			if err := submit(bulk.Task{Run: func(context.Context) error { return readShard(ctx, key) }}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return hasReassignment, err
+}
+
+// getEarliestTime returns the start of the export, or of a command that began before it and has ended since.
+// A command takes the time of a reassignment before it writes the lists.
+func (w *chartWatch) getEarliestTime(ctx context.Context) time.Time {
+	if w.initialHolder == nil || w.initialHolder.StartedAt.After(w.startedAt) {
+		return w.startedAt
+	}
+	lock, _ := commandlock.ReadStateWithTimeout(ctx, w.store)
+	if lock.Holder != nil && lock.Holder.ID == w.initialHolder.ID {
+		return w.startedAt
+	}
+	return w.initialHolder.StartedAt
+}

@@ -1,0 +1,52 @@
+package fhirimport
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// scannedStore calls afterRead when a scan has read a record.
+type scannedStore struct {
+	bulk.RecordStore
+	afterRead func(key string)
+}
+
+func (s scannedStore) ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error) {
+	record, err := s.RecordStore.ReadByID(ctx, id)
+	s.afterRead(record.Key)
+	return record, err
+}
+
+// 0.6 restore-17
+func TestExportStartsAgainIfAChartChangesItsPerson(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
+	reassignOnce := sync.OnceValue(c.reassignUnderLock)
+	scanned := *c.Connection
+	scanned.Records = scannedStore{c.Records, func(key string) {
+		if key == formatKey(0) {
+			_ = reassignOnce() // checked below
+		}
+	}}
+	result, err := (&backup.Cluster{Cluster: &scanned, Ledgers: c.Cluster}).ExportFile(t.Context(), backup.FileOptions{
+		Destination: atomicfile.Destination{Path: filepath.Join(t.TempDir(), "backup")}, StateDirectory: t.TempDir(),
+	})
+	requireNoError(t, err)
+	requireNoError(t, reassignOnce())
+	saved, err := backup.OpenBackup(t.Context(), result.Path, c.Keyring, nil)
+	requireNoError(t, err)
+	defer saved.Close()
+	target := newNamedCluster(t, "new")
+	target.restoreBackups(backup.RestoreOptions{}, saved)
+	target.checkCodes(patientKey, "B")
+	target.CheckLists("soy")
+}
