@@ -7,6 +7,7 @@ import (
 	"path"
 	"strings"
 
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -64,14 +65,21 @@ type ListedRecord struct {
 	IsIncomplete bool // the record is a list that lacks resources which an import could not store
 }
 
-// Gap is a key whose read has failed with Err.
+// Gap is a key whose read has failed with Err, or whose imported list the cluster has lost.
 type Gap struct {
 	Key string
 	Err error
 }
 
 // Builder collects the reads of a chart's keys.
-type Builder struct{ chart Chart }
+type Builder struct {
+	chart         Chart
+	listTypes     envelope.ListTypes // of the chart's Patient, if that exists
+	unwrittenKeys []string
+}
+
+// errMissingList is the Err of the Gap for a list that the Patient names, but that the cluster has never had.
+var errMissingList = fmt.Errorf("%w: the whole list is missing, as after the restore of a backup without it", records.ErrIncomplete)
 
 // AddRead adds the outcome of the read of key.
 func (b *Builder) AddRead(key string, metadata records.Metadata, err error) {
@@ -83,12 +91,20 @@ func (b *Builder) AddRead(key string, metadata records.Metadata, err error) {
 			Key: key, Version: metadata.Version, Writer: metadata.Writer,
 			ValueBytes: metadata.ValueBytes, IsIncomplete: metadata.IsIncomplete,
 		})
+		b.listTypes = b.listTypes.Merge(metadata.ListTypes)
+	case metadata.Version == records.NeverWritten:
+		b.unwrittenKeys = append(b.unwrittenKeys, key)
 	}
 }
 
 // BuildChart returns no error only if the chart has a record and no gap. If it has both, the error
 // matches records.ErrIncomplete. Without a record, the error is that of the first gap, or else records.ErrNotFound.
 func (b *Builder) BuildChart() (Chart, error) {
+	for _, key := range b.unwrittenKeys {
+		if HasListType(b.listTypes, path.Base(key)) {
+			b.chart.Gaps = append(b.chart.Gaps, Gap{key, errMissingList})
+		}
+	}
 	switch hasRecord, hasGap := len(b.chart.Records) > 0, len(b.chart.Gaps) > 0; {
 	case hasRecord && hasGap:
 		return b.chart, newGapError(b.chart.Gaps)

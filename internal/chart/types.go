@@ -2,6 +2,7 @@ package chart
 
 // ResourceTypes are the types of FHIR R4 that can have a patient, in ascending order. Import stores a patient's
 // resources of each type in one record. Callers must not modify the slice.
+// The indexes are part of the stored format; see envelope.ListTypes.
 var ResourceTypes = []string{
 	"Account", "AdverseEvent", "AllergyIntolerance", "Appointment", "AppointmentResponse", "AuditEvent", "Basic",
 	"BodyStructure", "CarePlan", "CareTeam", "ChargeItem", "Claim", "ClaimResponse", "ClinicalImpression",

@@ -20,9 +20,10 @@ func HasIncompleteMark(provenance []byte) bool {
 	return bytes.Contains(provenance, []byte(IncompleteTag))
 }
 
-// EraseProvenance returns ErasedProvenance, followed by the incomplete marks of provenance. Only import removes those.
+// EraseProvenance returns ErasedProvenance, followed by the ListTypes and the incomplete marks of provenance.
+// No write of a client removes those.
 func EraseProvenance(provenance []byte) []byte {
-	erased := []byte(ErasedProvenance)
+	erased := FindListTypes(provenance).AppendMarks([]byte(ErasedProvenance))
 	for len(erased)+incompleteMarkBytes <= maxErasedProvenanceBytes {
 		start := bytes.Index(provenance, []byte(IncompleteTag))
 		end := start + incompleteMarkBytes

@@ -42,11 +42,15 @@ func (h *handler) serveChart(c *call, patientID string) *problem {
 	var builder chart.Builder
 	b := &batch{handler: h, call: c, operation: operationList, maxWindowLength: len(keys)}
 	b.readKeys(keys, func(key string, record readResult, failure *problem) error {
-		if failure == nil {
+		switch {
+		case failure == nil:
 			builder.AddRead(key, records.Metadata{
 				Version: record.Version, Exists: true, IsIncomplete: record.isIncomplete, Writer: record.Writer, ValueBytes: record.valueBytes,
+				ListTypes: record.listTypes,
 			}, nil)
-		} else if failure.Code != problemNotFound.Code {
+		case failure.Code == problemNotFound.Code:
+			builder.AddRead(key, records.Metadata{Version: record.Version}, nil)
+		default:
 			builder.AddRead(key, records.Metadata{}, failure)
 		}
 		return nil

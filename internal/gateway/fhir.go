@@ -56,14 +56,15 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhirapi.List) ([]byte, error)) {
 	memory := c.memory.NewReservation()
 	defer memory.Release()
-	list, failure := h.renderList(c, name, memory, render)
+	list, failure := h.renderList(c, name, false, memory, render)
 	// A Patient is written after the rest of its chart, and removed before it. So a list
 	// is truly empty only if it has the same version before and after a read of the Patient.
 	for isProven := list.provesPatient; failure == nil && !isProven; {
 		memory.Release()
 		previousVersion := list.version
-		if failure = h.checkPatient(c, name); failure == nil {
-			list, failure = h.renderList(c, name, memory, render)
+		var isImported bool
+		if isImported, failure = h.checkPatient(c, name); failure == nil {
+			list, failure = h.renderList(c, name, isImported, memory, render)
 		}
 		isProven = list.provesPatient || list.version == previousVersion
 	}
@@ -83,15 +84,22 @@ type renderedList struct {
 	provesPatient bool
 }
 
-// renderList leaves the memory for the body, and more, in parsingMemory.
+// renderList leaves the memory for the body, and more, in parsingMemory. isImported is a result of checkPatient.
 func (h *handler) renderList(
-	c *call, name fhirapi.ListName, parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
+	c *call, name fhirapi.ListName, isImported bool,
+	parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
 ) (renderedList, *problem) {
 	memory := c.newOperationMemory(estimateRead)
 	defer memory.reservation.Release()
 	record, failure := h.readRecord(c, name.Key(), memory)
 	if failure != nil && failure.Code != problemNotFound.Code {
 		return renderedList{}, failure
+	}
+	if failure != nil && isImported {
+		if !c.allowsIncomplete() {
+			return renderedList{}, convertError(newMissingListError(name))
+		}
+		record.isIncomplete = true
 	}
 	if memory.reservation.Amount().Bytes == 0 {
 		c.chargeBytes(len(record.Value))
@@ -113,7 +121,8 @@ func (h *handler) renderList(
 
 // checkPatient returns problemUnknownPatient unless the chart of name has a Patient resource. It discloses nothing
 // else of that resource, so it needs only the right to read the list, whose emptiness would otherwise have two meanings.
-func (h *handler) checkPatient(c *call, name fhirapi.ListName) (failure *problem) {
+// isImported means that the Patient names the list, which is then no answer unless it exists.
+func (h *handler) checkPatient(c *call, name fhirapi.ListName) (isImported bool, failure *problem) {
 	key := name.PatientList().Key()
 	entry := h.newAuditEntry(c, operationExists, key)
 	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
@@ -121,6 +130,7 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName) (failure *problem
 	defer memory.reservation.Release()
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
 		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, func(records.Metadata) bool { return true })
+		isImported = chart.HasListType(metadata.ListTypes, name.Type)
 		switch {
 		case err != nil || metadata.Exists && chart.HasEntries(value):
 			return err
@@ -131,9 +141,14 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName) (failure *problem
 	}
 	failure = convertError(h.runOperation(c, operationExists, name.Key(), memory, 0, callStore))
 	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, failure)) != nil {
-		return newAuditProblem()
+		return false, newAuditProblem()
 	}
-	return failure
+	return isImported, failure
+}
+
+func newMissingListError(name fhirapi.ListName) error {
+	return fmt.Errorf("%w: %s was deleted, erased or not restored; restore it, or store a Bundle under that key",
+		fhirapi.ErrIncompleteList, name.Key())
 }
 
 func (h *handler) serveFHIRWrite(c *call, request fhirapi.Request, baseURL string) *problem {
@@ -188,8 +203,9 @@ func (c *call) parseFHIRWrite(request fhirapi.Request, body []byte) (fhirapi.Wri
 func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreation bool) (result fhirapi.Result, failure *problem) {
 	name := change.ListName()
 	var patientFailure *problem // It matters only if the list is empty.
+	var isImported bool
 	if isCreation {
-		patientFailure = h.checkPatient(c, name)
+		isImported, patientFailure = h.checkPatient(c, name)
 	}
 	update := func(current records.Record) (envelope.Plaintext, error) {
 		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), IsIncomplete: current.IsIncomplete()}
@@ -199,6 +215,9 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 		}
 		if patientFailure != nil && !list.ProvesPatient() {
 			return envelope.Plaintext{}, patientFailure
+		}
+		if isImported && !record.Exists && !record.IsIncomplete { // the new list would read as complete
+			return envelope.Plaintext{}, newMissingListError(name)
 		}
 		var value []byte
 		if value, result, err = change.Apply(list, time.Now()); err == nil && value == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
 )
@@ -22,6 +23,7 @@ type readResult struct {
 	maskstore.Record
 	valueBytes   int  // also if Value is omitted
 	isIncomplete bool // the caller has allowed an incomplete list, and the response must say that this is one
+	listTypes    envelope.ListTypes
 	isAbsent     bool // Such a list may have been deleted. It reads as empty, because a 404 would hide its gap.
 }
 
@@ -67,6 +69,7 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 		record.Writer = metadata.Writer
 		record.valueBytes = metadata.ValueBytes
 		record.isIncomplete = metadata.IsIncomplete
+		record.listTypes = metadata.ListTypes
 		record.isAbsent = !metadata.Exists
 		if !r.omitsValue {
 			record.Value = value
@@ -87,9 +90,13 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 	return record, failure
 }
 
+func (c *call) allowsIncomplete() bool {
+	return strings.EqualFold(c.request.Header.Get(allowIncompleteHeader), "true")
+}
+
 // checkReadResult returns the response for a version that r cannot return. A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
 func (c *call) checkReadResult(r read, metadata records.Metadata) *problem {
-	allowsIncomplete := r.operation == operationList || strings.EqualFold(c.request.Header.Get(allowIncompleteHeader), "true")
+	allowsIncomplete := r.operation == operationList || c.allowsIncomplete()
 	switch {
 	case metadata.IsIncomplete && !allowsIncomplete:
 		return convertError(maskstore.ErrIncomplete)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -17,13 +18,14 @@ type Metadata struct {
 	IsIncomplete bool
 	Writer       string
 	ValueBytes   int
+	ListTypes    envelope.ListTypes // of a chart's Patient
 }
 
 // GetMetadata returns the description of r.
 func (r Record) GetMetadata() Metadata {
 	return Metadata{
 		Version: cmp.Or(r.Version, NeverWritten), Exists: r.Exists(), IsIncomplete: r.IsIncomplete(),
-		Writer: r.Writer, ValueBytes: len(r.Value),
+		Writer: r.Writer, ValueBytes: len(r.Value), ListTypes: envelope.FindListTypes(r.Provenance),
 	}
 }
 

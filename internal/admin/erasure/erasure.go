@@ -244,7 +244,7 @@ func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []st
 	}
 	var mutex sync.Mutex
 	deleteRecord := func(ctx context.Context, key string, current records.Record) error {
-		version, err := e.writeTombstone(ctx, key, current)
+		version, err := e.writeTombstone(ctx, key, current, log.Erasures.HasChartKey(key))
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
@@ -263,11 +263,14 @@ func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []st
 
 // writeTombstone also replaces a tombstone, so that no interrupted write can take effect later.
 // Unlike a client's deletion, it keeps nothing of the provenance.
-func (e *Eraser) writeTombstone(ctx context.Context, key string, current records.Record) (wire.Version, error) {
+func (e *Eraser) writeTombstone(ctx context.Context, key string, current records.Record, isInErasedChart bool) (wire.Version, error) {
 	for {
 		tombstone := envelope.Plaintext{Key: key, Writer: e.Identity.ID, Deleted: true}
 		if current.Version.IsZero() || isFence(current.Plaintext) {
 			tombstone.Writer = ""
+		}
+		if isInErasedChart && chart.IsPatientKey(key) {
+			tombstone.Provenance = chart.NewErasedProvenance()
 		}
 		version, err := e.Records.Replace(ctx, current.Version, tombstone)
 		if !errors.Is(err, records.ErrConflict) {

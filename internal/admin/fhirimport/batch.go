@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -46,17 +47,23 @@ type listUpdate struct {
 	needsWrite, isUndecryptable bool
 	isBlocked                   bool // see merge.Input
 	hasIntent                   bool // of any source; set only by findIntents
+	// The following are set only for a Patient list.
+	listTypes      envelope.ListTypes
+	lacksListTypes bool // also after the write of result
 }
 
-func (r *importRun) newListUpdate(list plan.List) *listUpdate {
-	update := &listUpdate{List: list, isBlocked: r.bindings.blocked.HasList(list.Key)}
+func (r *importRun) newListUpdate(ctx context.Context, list plan.List) (update *listUpdate, err error) {
+	update = &listUpdate{List: list, isBlocked: r.bindings.blocked.HasList(list.Key)}
 	if update.isBlocked {
 		update.Checks = merge.Checks{} // an undo plans its Medications for every list
 	}
 	for _, change := range list.Changes {
 		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(r.source.Name, change.Name), change.Text)
 	}
-	return update
+	if r.recordsListTypes() && chart.IsPatientKey(list.Key) {
+		update.listTypes, err = r.listTypes.takeTypes(ctx, chart.ParsePatientID(list.Key))
+	}
+	return update, err
 }
 
 func (b *batch) run(ctx context.Context) error {
@@ -223,6 +230,7 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 		Source: b.source, Key: list.Key, Version: current.Version, Record: bulk.GetPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
 		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Snapshot: list.result.Snapshot, IsBlocked: list.isBlocked,
+		ListTypes: list.listTypes,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)
@@ -257,6 +265,7 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 		}
 	}
 	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
+	list.lacksListTypes = !list.needsWrite && lacksListTypes(current, list.listTypes)
 	return nil
 }
 

@@ -46,6 +46,7 @@ type importRun struct {
 	shards            [plan.ShardCount]shardInfo
 	previousBaseURL   string // of the registeredSource
 	definesPatientIDs bool   // of the registeredSource
+	wasUnregistered   bool   // the registry lacked the source when registerSource last read it
 	hasBegunWriting   bool   // updateSource has been called
 	needsFence        bool   // an earlier command may still write shards
 	hasRestoredLists  bool   // so the import visits every list of the ledger
@@ -56,6 +57,7 @@ type importRun struct {
 	unfinishedSources []string      // see findUnfinishedSources
 	erasures          bulk.Erasures // as beginCommand has read them
 	bindings          *bindingStage
+	listTypes         *listTypeIndex
 	unboundIDs        []string        // the source's IDs of the patients whose bindings the command ends
 	takenKeys         map[string]bool // has the key of every resolution, and is true for those of TakeSource
 	undoneRun         int64           // the number of the run that the command undoes, or 0
@@ -85,7 +87,10 @@ func (c *Cluster) newImportRun(source *plan.Plan, options ImportOptions) *import
 	}
 	options.Resolutions = resolutions
 	store := &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun}
-	return &importRun{Cluster: c, options: options, store: store, plan: source, vacatedKeys: map[string]bool{}}
+	return &importRun{
+		Cluster: c, options: options, store: store, plan: source,
+		listTypes: newListTypeIndex(source.Options), vacatedKeys: map[string]bool{},
+	}
 }
 
 // Import merges an export into the cluster's lists. It uses up source. Conflicts are not errors.
@@ -105,6 +110,7 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 		CompleteTypes: next.CompleteTypes,
 	})
 	defer r.bindings.close()
+	defer r.listTypes.close()
 	if err := r.planImport(ctx, &next); err != nil {
 		return r.result, err
 	}
@@ -176,6 +182,9 @@ func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
 	if err := r.beginCommand(ctx, checkUndos); err != nil {
 		return next, err
 	}
+	if err := r.checkLostSource(ctx); err != nil {
+		return next, err
+	}
 	if r.plan.HasExport() {
 		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
 		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
@@ -210,6 +219,11 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 				row.Unordered[index].State.Export = r.state.addModificationTime(statement.State.Export)
 			}
 			ledger.Rows[name] = row
+		}
+		if r.plan.Types["Patient"] && !r.options.IsDryRun { // the Patient may follow lists of earlier exports
+			if err := r.listTypes.addList(key, ledger, false); err != nil {
+				return err
+			}
 		}
 		_, isResolved := takenKeys[key] // a restore may have brought back a conflict that the ledger has closed
 		needsVisit := ledger.NeedsVisit() || r.hasRestoredLists || isResolved

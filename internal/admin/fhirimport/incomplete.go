@@ -32,25 +32,35 @@ func (b *batch) markIncompleteLists(ctx context.Context) error {
 	})
 }
 
-// writeMark sets or clears the mark of owner on the list with key, unless the record needs no change or is no list.
+// writeMark sets or clears the mark of owner on the list with key. It also marks a value that is no Bundle,
+// because whoever replaces that value cannot supply the resources that the list has missed.
 func (r *importRun) writeMark(ctx context.Context, key, owner string, isIncomplete bool) error {
+	return r.updateProvenance(ctx, key, func(current records.Record) (envelope.Plaintext, bool) {
+		record := bulk.GetPlaintext(current)
+		needsWrite := provenance.Decode(record).IsIncomplete(owner) != isIncomplete
+		return merge.MarkIncomplete(owner, isIncomplete, current.Version, record), needsWrite
+	})
+}
+
+// updateProvenance stores the result of change in the record with key, if that needsWrite and its chart is not erased.
+func (r *importRun) updateProvenance(
+	ctx context.Context, key string, change func(records.Record) (next envelope.Plaintext, needsWrite bool),
+) error {
 	if r.erasures.HasChartKey(key) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.options.GetTimeout())
 	defer cancel()
-	changeMark := func(current records.Record) (envelope.Plaintext, error) {
-		record := bulk.GetPlaintext(current)
-		isList := !current.Exists() || fhir.ParseBundle(record.Value) != nil
-		if provenance.Decode(record).IsIncomplete(owner) == isIncomplete || (isIncomplete && !isList) {
-			return record, bulk.ErrUnchanged
+	update := func(current records.Record) (envelope.Plaintext, error) {
+		next, needsWrite := change(current)
+		if !needsWrite {
+			return next, bulk.ErrUnchanged
 		}
-		record = merge.MarkIncomplete(owner, isIncomplete, current.Version, record)
-		record.Writer = cmp.Or(record.Writer, r.Identity.ID)
-		return record, r.checkRun(ctx)
+		next.Writer = cmp.Or(next.Writer, current.Writer, r.Identity.ID)
+		return next, r.checkRun(ctx)
 	}
 	_, err := bulk.RetryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) {
-		return r.Records.Update(ctx, key, changeMark)
+		return r.Records.Update(ctx, key, update)
 	})
 	if errors.Is(err, bulk.ErrUnchanged) || errors.Is(err, records.ErrUndecryptable) {
 		return nil // nobody can read a record that does not decrypt

@@ -59,7 +59,10 @@ func (r *importRun) mergeChanges(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.mergeLists(ctx, passChanges)
+	if err := r.mergeLists(ctx, passChanges); err != nil {
+		return err
+	}
+	return r.storeRemainingListTypes(ctx)
 }
 
 // isInPass reports whether the current pass reads list.
@@ -180,7 +183,10 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 		if next == nil {
 			next = &batch{importRun: r, submit: submit, shard: shard}
 		}
-		update := r.newListUpdate(list)
+		update, err := r.newListUpdate(ctx, list)
+		if err != nil {
+			return err
+		}
 		// The list is in memory as its changes and as the merged value.
 		next.lists, nextBytes = append(next.lists, update), nextBytes+max(minListBytes, 2*update.changeBytes)
 		return limiter.Wait(ctx)
@@ -194,6 +200,9 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 func (r *importRun) reportResult(list *listUpdate) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err := r.collectListTypes(list); err != nil {
+		return err
+	}
 	merged := list.result
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
 	if len(list.undoSteps) > 0 && r.pass == passChanges {

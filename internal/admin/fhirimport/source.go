@@ -56,6 +56,7 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 			index = len(state.Sources)
 			state.Sources = append(state.Sources, registeredSource{Name: name, DefinesPatientIDs: index == 0, OwnsLegacyLists: !declaresPatientIDs})
 		}
+		r.wasUnregistered = isNew
 		source := state.Sources[index]
 		refusal = r.checkSite(source)
 		switch {
@@ -87,6 +88,25 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 		return nil
 	})
 	return cmp.Or(err, refusal)
+}
+
+// checkLostSource opens the conflict of a restored ledger if the source has runs, but the registry has lost it.
+// A restore takes the sources from the registry and the backup, so it has not opened that conflict.
+func (r *importRun) checkLostSource(ctx context.Context) error {
+	if !r.wasUnregistered || len(r.state.Runs) == 0 {
+		return nil
+	}
+	// Another command may have registered the source and recorded its run since the first read.
+	sources, _, err := bulk.ReadState[registry](ctx, r.store, registryKey)
+	if err != nil || sources.findSource(r.source.Name) >= 0 {
+		return err
+	}
+	return r.updateSource(ctx, func(state *sourceState) error {
+		runID := state.RunID
+		state.addRestoreProblem(problemRestoredLedger)
+		state.RunID = runID // this command continues
+		return nil
+	})
 }
 
 // checkUndoneSource refuses the first source if all its exports were undone, and the patient IDs may be another's.

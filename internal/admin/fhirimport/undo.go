@@ -65,6 +65,7 @@ func (c *Cluster) Undo(
 	}
 	r.bindings = r.newBindingStage(identity.Coverage{})
 	defer r.bindings.close()
+	defer r.listTypes.close()
 	if err := r.planUndo(ctx, number, isRepeated); err != nil {
 		return r.result, err
 	}

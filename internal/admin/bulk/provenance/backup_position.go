@@ -45,10 +45,10 @@ const (
 	positionMarkCount  = 4
 )
 
-// listEncodedMarks returns both kinds of marks and, if it applies and fits, p.BackupPosition.
+// listEncodedMarks returns all kinds of marks and, if it applies and fits, p.BackupPosition.
 func (p Provenance) listEncodedMarks() []mark {
 	position := p.BackupPosition
-	marks := slices.Concat(p.marks, p.incompleteMarks)
+	marks := slices.Concat(p.marks, p.incompleteMarks, p.listTypeMarks())
 	if p.BackupTime == 0 || position.epoch == 0 || len(marks)+positionMarkCount > MaxMarkCount {
 		return marks
 	}

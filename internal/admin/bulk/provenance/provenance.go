@@ -13,7 +13,7 @@ import (
 )
 
 // Provenance is what import and restore keep in a record's envelope, where clients do not see it.
-// A client's conditional write preserves it, and a blind write erases all but its incomplete marks.
+// A client's conditional write preserves it, and a blind write erases all but its incomplete marks and ListTypes.
 // Times are Unix microseconds.
 type Provenance struct {
 	Origin
@@ -22,6 +22,7 @@ type Provenance struct {
 	DefaultWriteID int64
 	// BackupPosition applies only while BackupTime is not 0.
 	BackupPosition BackupPosition
+	ListTypes      envelope.ListTypes // of a chart's Patient
 	// sequence is that of the record's version that Origin describes (see encodeSequence), or 0 in format 1.
 	sequence        uint64
 	marks           []mark // oldest first
@@ -79,13 +80,18 @@ func Decode(plaintext envelope.Plaintext) Provenance {
 	p, encodedMarks := Provenance{DefaultWriteID: header.DefaultWriteID}, plaintext.Provenance[headerBytes:]
 	switch {
 	case envelope.IsErased(plaintext.Provenance):
-		return Provenance{incompleteMarks: decodeMarks(plaintext.Provenance[len(envelope.ErasedProvenance):])}
+		encodedMarks = plaintext.Provenance[len(envelope.ErasedProvenance):]
+		return Provenance{
+			ListTypes:       envelope.FindListTypes(encodedMarks),
+			incompleteMarks: removeListTypeMarks(decodeMarks(encodedMarks)),
+		}
 	case err == nil && header.Format == provenanceFormat && len(encodedMarks) >= sequenceBytes:
 		p.sequence, encodedMarks = binary.BigEndian.Uint64(encodedMarks), encodedMarks[sequenceBytes:]
 	case err != nil || header.Format != firstProvenanceFormat:
 		return Provenance{Origin: Origin{IsLegacyEdit: string(plaintext.Provenance) == envelope.FirstFormatProvenance}}
 	}
-	p.marks = decodeMarks(encodedMarks)
+	p.ListTypes = envelope.FindListTypes(encodedMarks)
+	p.marks = removeListTypeMarks(decodeMarks(encodedMarks))
 	if p.Origin = header.Origin; header.ValueHash != HashValue(plaintext) {
 		p.resetOrigin()
 	}
@@ -187,7 +193,7 @@ func (p *Provenance) SetMark(source string, writeID int64) {
 }
 
 func (p *Provenance) limitMarks() {
-	if len(p.marks) > 0 && len(p.marks)+len(p.incompleteMarks) > MaxMarkCount {
+	for len(p.marks) > 0 && len(p.marks)+len(p.incompleteMarks)+len(p.listTypeMarks()) > MaxMarkCount {
 		p.marks, p.DefaultWriteID = p.marks[1:], 0 // the oldest source is left as after a blind write
 	}
 }

@@ -72,6 +72,8 @@ type Input struct {
 	// Complete is the export if Changes has every resource that the source has for the list, and otherwise zero.
 	Complete order.Export
 	Now      int64 // Unix microseconds
+	// ListTypes are added to the record, a chart's Patient, if it needs a write.
+	ListTypes envelope.ListTypes
 	Checks
 	Snapshot *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
 
@@ -257,6 +259,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
 	}
 	m.provenance.SetMark(m.Name, intent.WriteID)
+	m.provenance.AddListTypes(m.ListTypes)
 	m.provenance.BackupTime = 0
 	m.result.Record = new(m.provenance.AttachToSuccessor(record, m.Version))
 	m.result.Ledger.Intents = append(slices.Clone(m.Ledger.Intents), intent)

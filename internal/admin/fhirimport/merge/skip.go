@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // skipList records the source's state for a record that cannot take it.
@@ -16,9 +17,21 @@ func skipList(input Input, detail string) Result {
 	m.revertSteps()
 	m.recordSteps(input.Ledger.Rows, nil)
 	m.reportSkippedList(detail)
+	// A Patient that is no Bundle still identifies its chart's person, and the FHIR API serves no empty list beside it.
+	hasMissedChange := detail == DetailNotBundle && !chart.IsPatientKey(m.Key) && m.hasUnmergedRows()
 	// A present mark is written too, because an interrupted write that clears it could otherwise still take effect.
-	m.result.NeedsMark = detail == DetailTooLarge && m.isPatientList()
+	m.result.NeedsMark = (detail == DetailTooLarge || hasMissedChange) && m.isPatientList()
 	return m.result
+}
+
+// hasUnmergedRows reports whether the source has stated a version that no merge has put into the list.
+func (m *merger) hasUnmergedRows() bool {
+	for _, row := range m.rows {
+		if !row.GetBase().IsSameVersion(row.State.Digest) || slices.ContainsFunc(row.Unordered, Statement.isIncomplete) {
+			return true
+		}
+	}
+	return false
 }
 
 // reportSkippedList reports a conflict unless the source neither has nor had an entry in the list.
