@@ -25,6 +25,10 @@ type period struct {
 // It has more than one only after the undo of an export that later ones have followed.
 type coverage map[string][]period
 
+// otherTypes is the key of the coverage of the types that no export has had. An export with a _type gives it an empty
+// period. A state lacks the key if only earlier releases have written it, whose exports count as having all types.
+const otherTypes = "*"
+
 // mergeCoverage returns the union of parts.
 func mergeCoverage(parts ...coverage) coverage {
 	union := coverage{}
@@ -142,8 +146,12 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 		covered.Until = min(covered.Until, request.Until.UnixMicro())
 	}
 	imported := r.state.getCoverage(r.state.Runs)
-	added := coverage{}
-	for _, resourceType := range r.listCoveredTypes(imported) {
+	added := coverage{otherTypes: {{}}}
+	types := r.listCoveredTypes(imported)
+	if len(r.plan.Options.RequestedTypes)+len(r.result.OtherTypes) == 0 {
+		types = append(types, otherTypes)
+	}
+	for _, resourceType := range types {
 		previousHash := imported.findSelection(resourceType)
 		covered.SelectionHash = previousHash
 		if r.options.Request != nil {
@@ -177,11 +185,15 @@ func (r *importRun) checkCoverage(export order.Export) error {
 		return r.checkSince("the source", 0)
 	}
 	for _, resourceType := range r.listCoveredTypes(imported) {
+		end := imported.findEnd(resourceType)
 		// Earlier exports of all types have no file for a type whose first resource is new.
 		if imported[resourceType] == nil && len(r.plan.Options.RequestedTypes) == 0 {
-			continue
+			if imported[otherTypes] == nil {
+				continue
+			}
+			end = imported.findEnd(otherTypes)
 		}
-		if err := r.checkSince(resourceType, imported.findEnd(resourceType)); err != nil {
+		if err := r.checkSince(resourceType, end); err != nil {
 			return err
 		}
 	}

@@ -137,3 +137,23 @@ func TestExportOfAnotherSelectionClosesNoGap(t *testing.T) {
 	c.checkConflicts(c.newManifestImport(getDay(5), "_since=2026-01-04T00:00:00Z"+filter))
 	c.CheckLists("egg")
 }
+
+// 0.6 restore-11
+func TestNewTypeNeedsEarlierExportsOfAllTypes(t *testing.T) {
+	for _, hadAllTypes := range []bool{true, false} {
+		c := newMemoryCluster(t)
+		first := c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1).markComplete()
+		if !hadAllTypes {
+			first.input.RequestedTypes = []string{allergyType}
+		}
+		c.checkConflicts(first)
+		c.checkConflicts(c.newIncrement(1, 2, formatAllergy("b", 0, "soy")))
+		lines := []string{formatRequest("r", 0, "m"), formatMedication("m", "warfarin")}
+		if !hadAllTypes {
+			c.checkRefusal(c.newIncrement(2, 3, lines...), "no dated export of Medication was imported")
+			c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")), 3).markComplete())
+		}
+		c.checkConflicts(c.newIncrement(2, 4, lines...))
+		c.checkRequests(0, "r warfarin")
+	}
+}

@@ -76,3 +76,12 @@ func (c *testCluster) checkListsUnlessReported(next testImport, expected string)
 		c.CheckLists(expected)
 	}
 }
+
+// 0.6 listed-5: the source may as well have had only the first allergy.
+func TestKnownBugLostLineOfAnUncountedFileIsNotNoticed(t *testing.T) {
+	knownbug.ExpectFailure(t, "0.6 listed-5", `patient 0 has "latex", expected "latex soy"`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		lines := []string{formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")}
+		c.checkListsUnlessReported(c.newImport("north", lines[:1]...), "latex soy")
+	})
+}

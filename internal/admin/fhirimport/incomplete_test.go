@@ -314,3 +314,13 @@ func TestNoBlindWriteRemovesTheMark(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "soy")).markComplete())
 	c.checkMark(key, false)
 }
+
+// 0.6 listed-1
+func TestMarkerThatKeepsItsPatientReplacesNoEntry(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	marker := `{"resourceType":"AllergyIntolerance","id":"a","meta":{"versionId":"2"},"patient":{"reference":"Patient/0"}}`
+	c.checkConflicts(c.newImport("north", marker), merge.ReasonIncompleteResource)
+	c.CheckLists("latex")
+}

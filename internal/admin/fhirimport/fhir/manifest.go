@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/url"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -23,7 +26,7 @@ const maxManifestBytes = 16 << 20
 type Manifest struct {
 	TransactionTime time.Time
 	Request         Request
-	Paths           []string // of the output and error files
+	Paths           []string // of the output, error and outcome files
 	DeletedPaths    []string
 	Files           map[string]ManifestFile // by path
 }
@@ -42,9 +45,31 @@ type manifestJSON struct {
 	Output          *[]ManifestFile `json:"output"`
 	Deleted         []ManifestFile  `json:"deleted"`
 	Error           []ManifestFile  `json:"error"`
+	Outcome         []ManifestFile  `json:"outcome"` // the name of error from version 4 of the Bulk Data guide
 	Link            []struct {
 		Relation string `json:"relation"`
 	} `json:"link"`
+	OtherMembers map[string]jsontext.Value `json:",embed"`
+}
+
+// descriptiveMembers are the other members of a manifest that are known to say nothing about missing resources.
+var descriptiveMembers = []string{
+	"extension", "manifestType", "message", "outputFormat", "outputOrganizedBy", "outputOrganizedByDetail",
+	"requiresAccessToken", "secure",
+}
+
+// checkOtherMembers refuses an unknown member that has content, because it may say that the export is partial.
+func checkOtherMembers(members map[string]jsontext.Value) error {
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		value := members[name]
+		isEmpty := value.Kind() == 'n' || (value.Kind() == '[' && value[1:].Kind() == ']')
+		isDescriptive := slices.ContainsFunc(descriptiveMembers, func(known string) bool { return strings.EqualFold(known, name) })
+		if !isEmpty && !isDescriptive {
+			return fmt.Errorf("the member %.64q is unknown, and may say that the export is partial; "+
+				"if the server's manual rules that out, remove the member from the saved manifest", name)
+		}
+	}
+	return nil
 }
 
 // LoadManifest reads a manifest, and finds its files in the manifest's directory. It downloads nothing.
@@ -82,7 +107,7 @@ func decodeManifest(input io.Reader) (decoded manifestJSON, err error) {
 				"export without allowPartialManifests")
 		}
 	}
-	return decoded, nil
+	return decoded, checkOtherMembers(decoded.OtherMembers)
 }
 
 func parseManifest(input io.Reader, directory string) (manifest Manifest, err error) {
@@ -99,10 +124,11 @@ func parseManifest(input io.Reader, directory string) (manifest Manifest, err er
 	manifest.Files = map[string]ManifestFile{}
 	outputPaths, outputErr := manifest.addFiles(directory, "output", *decoded.Output)
 	errorPaths, errorErr := manifest.addFiles(directory, "error", decoded.Error)
+	outcomePaths, outcomeErr := manifest.addFiles(directory, "outcome", decoded.Outcome)
 	deletedPaths, deletedErr := manifest.addFiles(directory, "deleted", decoded.Deleted)
-	manifest.Paths = slices.Concat(outputPaths, errorPaths)
+	manifest.Paths = slices.Concat(outputPaths, errorPaths, outcomePaths)
 	manifest.DeletedPaths = deletedPaths
-	return manifest, errors.Join(outputErr, errorErr, deletedErr)
+	return manifest, errors.Join(outputErr, errorErr, outcomeErr, deletedErr)
 }
 
 // addFiles returns the local paths of files, which are the elements of the manifest's member.

@@ -60,26 +60,33 @@ func TestInvalidManifestNamesTheCause(t *testing.T) {
 		"error/outcome": `{"resourceType":"OperationOutcome","issue":[{"severity":"error"}]}`,
 	}
 	for members, expected := range map[string]string{
-		`"output":[`:                                                    "expected the JSON body",
-		`"outputs":[]`:                                                  "output is missing",
-		`"output":[{"url":"b"}]`:                                        "is missing; download",
-		`"output":[{}]`:                                                 "expected a file in the manifest's directory",
-		`"output":[{"url":"../a"}]`:                                     "expected a file in the manifest's directory",
-		`"output":[{"url":"twice"}]`:                                    "remove one",
-		`"output":[{"url":"empty"}]`:                                    "set its count in the manifest to 0",
-		`"output":[{"url":"a","count":2}]`:                              "has 1 resources, and its count in the manifest is 2",
-		`"output":[{"url":"a","count":0}]`:                              "its count in the manifest is 0",
-		`"output":[{"url":"a","type":"Goal"}]`:                          `type in the manifest is "Goal"`,
-		`"output":[],"error":[{"url":"outcome"}]`:                       "the export is partial",
-		`"output":[],"Deleted":[{"url":"b"}]`:                           "deleted[0]",
-		`"output":[],"link":[{"relation":"next"}]`:                      "next page",
-		`"output":[],"request":"?_elements=id"`:                         "_elements",
-		`"output":[],"request":"https://ehr.example/Patient/1/$export"`: "other patients",
-		`"output":[],"request":"?patient=1"`:                            "other patients",
-		`"output":[],"request":"?_type=patient"`:                        `_type has "patient"`,
-		`"output":[],"request":"?_since=2026-01"`:                       `_since is "2026-01"`,
-		`"output":[{"url":"https://ehr.example/1/a"},{"url":"https://ehr.example/2/a"}]`: "may have replaced the other",
-		`"output":[]` + strings.Repeat(" ", maxManifestBytes):                            "more than 16777216 bytes",
+		`"output":[`:                              "expected the JSON body",
+		`"outputs":[]`:                            "output is missing",
+		`"output":[{"url":"b"}]`:                  "is missing; download",
+		`"output":[{}]`:                           "expected a file in the manifest's directory",
+		`"output":[{"url":"../a"}]`:               "expected a file in the manifest's directory",
+		`"output":[{"url":"twice"}]`:              "remove one",
+		`"output":[{"url":"empty"}]`:              "set its count in the manifest to 0",
+		`"output":[{"url":"a","count":2}]`:        "has 1 resources, and its count in the manifest is 2",
+		`"output":[{"url":"a","count":0}]`:        "its count in the manifest is 0",
+		`"output":[{"url":"a","type":"Goal"}]`:    `type in the manifest is "Goal"`,
+		`"output":[],"error":[{"url":"outcome"}]`: "the export is partial",
+		// 0.6 reports-1
+		`"output":[],"outcome":[{"url":"error/outcome"}]`: "the export is partial",
+		`"output":[],"warnings":[{"url":"a"}]`:            `the member "warnings" is unknown`,
+		`"output":[],"isPartial":true`:                    `the member "isPartial" is unknown`,
+		// 0.6 reports-2
+		`"output":[],"request":"?_since=2026-01-01T00:00:00Z&_end=2026-01-02"`:            `the parameter "_end" is unknown`,
+		`"output":[],"request":"?_till=2026-01-01T00:00:00Z&_until=2026-01-01T00:00:00Z"`: "_until appears 2 times",
+		`"output":[],"Deleted":[{"url":"b"}]`:                                             "deleted[0]",
+		`"output":[],"link":[{"relation":"next"}]`:                                        "next page",
+		`"output":[],"request":"?_elements=id"`:                                           "_elements",
+		`"output":[],"request":"https://ehr.example/Patient/1/$export"`:                   "other patients",
+		`"output":[],"request":"?patient=1"`:                                              "other patients",
+		`"output":[],"request":"?_type=patient"`:                                          `_type has "patient"`,
+		`"output":[],"request":"?_since=2026-01"`:                                         `_since is "2026-01"`,
+		`"output":[{"url":"https://ehr.example/1/a"},{"url":"https://ehr.example/2/a"}]`:  "may have replaced the other",
+		`"output":[]` + strings.Repeat(" ", maxManifestBytes):                             "more than 16777216 bytes",
 	} {
 		if _, err := readManifestExport(t, members, files); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.100s: error = %v, expected it to contain %q", members, err, expected)
@@ -132,5 +139,15 @@ func TestSelectionDependsOnTheGroupAndTheTypesFilters(t *testing.T) {
 		if actual := request.HashSelection("Goal") == (Request{}).HashSelection("Goal"); err != nil || actual != isWhole {
 			t.Errorf("%s selects every Goal: %t, error %v; expected %t", operation, actual, err, isWhole)
 		}
+	}
+}
+
+// 0.6 reports-2
+func TestKnownMembersAndParametersAreAccepted(t *testing.T) {
+	const members = `"output":[],"requiresAccessToken":true,"outcome":[],"extension":{"a":1},"message":"done","other":null,` +
+		`"request":"https://ehr.example/$export?_outputFormat=ndjson&_container=a&_till=2026-01-01T00:00:00Z"`
+	manifest, err := LoadManifest(writeExport(t, members, nil))
+	if expected := time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC); err != nil || !manifest.Request.Until.Equal(expected) {
+		t.Errorf("Until = %v, error %v; expected %v", manifest.Request.Until, err, expected)
 	}
 }

@@ -61,10 +61,14 @@ func HasLabel(members rawjson.Object, codes ...string) bool {
 		slices.ContainsFunc(rawjson.SplitArray(meta.GetValue("security")), isListed)
 }
 
-// lacksContent reports whether a resource is redacted, or has nothing but its name and meta, as the markers
-// do that some servers export for deleted resources.
+// lacksContent reports whether a resource is redacted, or has nothing but its name, meta and subject, as the
+// markers do that some servers export for deleted resources.
 func lacksContent(resourceType string, members rawjson.Object) bool {
-	isContent := func(m rawjson.Member) bool { return m.Name != "resourceType" && m.Name != "id" && m.Name != "meta" }
+	isContent := func(m rawjson.Member) bool {
+		// A server's marker has a meta. Without one, a resource that only names its subject is taken as it is.
+		isMarkerSubject := slices.Contains(subjectMembers, m.Name) && members.FindMember("meta") >= 0
+		return m.Name != "resourceType" && m.Name != "id" && m.Name != "meta" && !isMarkerSubject
+	}
 	isEmpty := members.FindMember("id") >= 0 && !slices.ContainsFunc(members, isContent)
 	if isEmpty && resourceType == patientType { // that is also a valid Patient, so only an extension makes it a marker
 		isEmpty = rawjson.SplitObject(members.GetValue("meta")).FindMember("extension") >= 0

@@ -3,6 +3,7 @@ package fhir
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"regexp"
 	"slices"
@@ -17,7 +18,7 @@ import (
 type Request struct {
 	Types []string  // _type
 	Since time.Time // _since, or zero
-	Until time.Time // _until, or zero
+	Until time.Time // _until or _till, or zero
 	// HasStatusFilter means that a _typeFilter selects by a status. The export then lacks each resource whose status has ended.
 	HasStatusFilter bool
 
@@ -43,6 +44,32 @@ var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 // statusFilterPattern matches a search parameter such as status, clinical-status or status:not.
 var statusFilterPattern = regexp.MustCompile(`[?&]([a-z]+-)?status[:=]`)
 
+// knownParameters are those that parseRequest interprets, and those that are known not to restrict an export.
+var knownParameters = []string{
+	"_since", "_until", "_type", "_typeFilter",
+	"_outputFormat", "_format", "_pretty", "allowPartialManifests", "includeAssociatedData", "organizeOutputBy",
+	"_till", "_container", "_isparallel", "_maxCount", // of the Azure FHIR server
+	"_exportId", "_mdm", // of HAPI FHIR
+}
+
+// checkParameters refuses each parameter that may leave out resources or elements in a way that import cannot track.
+func checkParameters(parameters url.Values, subject Reference) error {
+	if parameters.Has("_elements") {
+		return errors.New("the parameter _elements leaves out elements of the resources; export without it")
+	}
+	if parameters.Has("patient") || subject.isPatient() {
+		return errors.New("selecting patients leaves out the source's other patients; " +
+			"pass the files without the manifest, with --exported-at and --allow-gap")
+	}
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		if !slices.Contains(knownParameters, name) {
+			return fmt.Errorf("the parameter %.64q is unknown, and may restrict the export; export without it, or, if "+
+				"the server's manual rules that out, remove it from the saved manifest", name)
+		}
+	}
+	return nil
+}
+
 func parseRequest(requestURL string) (request Request, err error) {
 	operation, query, _ := strings.Cut(requestURL, "?")
 	resourceURL, _ := cutLastSegment(operation)
@@ -52,13 +79,10 @@ func parseRequest(requestURL string) (request Request, err error) {
 	if err != nil {
 		return request, err
 	}
-	if parameters.Has("_elements") {
-		return request, errors.New("the parameter _elements leaves out elements of the resources; export without it")
+	if err := checkParameters(parameters, subject); err != nil {
+		return request, err
 	}
-	if parameters.Has("patient") || subject.isPatient() {
-		return request, errors.New("selecting patients leaves out the source's other patients; " +
-			"pass the files without the manifest, with --exported-at and --allow-gap")
-	}
+	parameters["_until"] = append(parameters["_until"], parameters["_till"]...)
 	for resourceType := range strings.SplitSeq(strings.Join(parameters["_type"], ","), ",") {
 		resourceType = strings.Trim(resourceType, " +")
 		if IsValidType(resourceType) {

@@ -240,7 +240,7 @@ func TestResourceOfSeveralPatientsIsInEachList(t *testing.T) {
 }
 
 func TestNewestOfTwoVersionsIsKept(t *testing.T) {
-	const format = `{"resourceType":"Goal","id":"1","meta":{"lastUpdated":%q},"subject":{"reference":"Patient/%s"}}`
+	const format = `{"resourceType":"Goal","id":"1","meta":{"lastUpdated":%q},"subject":{"reference":"Patient/%s"},"note":[]}`
 	newest := fmt.Sprintf(format, "2026-05-01T09:00:00-04:00", "p")
 	checkRecords(t, map[string]string{"Patient/p/Goal": formatBundle(newest)}, Options{},
 		fmt.Sprintf(format, "2026-05-01T12:00:00Z", "p"), newest, fmt.Sprintf(format, "2026-05-01T11:00:00.5Z", "p"))
