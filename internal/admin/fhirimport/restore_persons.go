@@ -25,6 +25,11 @@ func isChartShardKey(key string) bool {
 	return strings.HasPrefix(key, chartShardPrefix) && path == ""
 }
 
+func isLedgerShardKey(key string) bool {
+	source, _ := bulk.ParseStateKey(key)
+	return strings.HasPrefix(key, formatShardPrefix(source))
+}
+
 // FindLastReassignment implements bulk.Ledgers.
 func (*Cluster) FindLastReassignment(record envelope.Plaintext) (reassignedAt int64, isChartShard bool) {
 	if !isChartShardKey(record.Key) {
@@ -57,8 +62,9 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			if isShard {
 				s.findOverlappedCharts(record.Plaintext)
 			}
-			isList := s.FollowsRecovery && chart.ParsePatientID(record.Key) != ""
-			if isEvidence := isShard || isList || chart.IsPatientKey(record.Key); !comparesPersons || !isEvidence {
+			namesPersons := isShard || chart.IsPatientKey(record.Key)
+			showsChange := s.FollowsRecovery && (chart.ParsePatientID(record.Key) != "" || isLedgerShardKey(record.Key))
+			if !comparesPersons || (!namesPersons && !showsChange) {
 				return ctx.Err()
 			}
 			record.Value = bytes.Clone(record.Value)
@@ -80,7 +86,7 @@ func (s *ledgerGuard) findOverlappedCharts(saved envelope.Plaintext) {
 	}
 }
 
-// comparePersons compares a list or a chart shard of the backup with the cluster's, unless the backup's is newer.
+// comparePersons compares a list or a shard of the backup with the cluster's, unless the backup's is newer.
 func (s *ledgerGuard) comparePersons(ctx context.Context, saved bulk.Record) error {
 	current, err := s.store.Records.Read(ctx, saved.Key)
 	switch {
@@ -91,6 +97,8 @@ func (s *ledgerGuard) comparePersons(ctx context.Context, saved bulk.Record) err
 	case s.IsRestoredFromSameCluster(current), s.IsOwnBackup && s.IsOutdated(current, saved):
 	case isChartShardKey(saved.Key):
 		s.compareChartShards(saved.Plaintext, current.Plaintext)
+	case isLedgerShardKey(saved.Key):
+		return s.compareBindings(ctx, saved.Plaintext, current.Plaintext)
 	case !chart.IsPatientKey(saved.Key):
 		return s.compareLists(ctx, saved.Plaintext, current.Plaintext)
 	case identity.ParsePatientRecord(saved.Value).Contradicts(identity.ParsePatientRecord(current.Value)):
@@ -109,8 +117,24 @@ func (s *ledgerGuard) compareChartShards(saved, current envelope.Plaintext) {
 	}
 }
 
-// compareLists adds the chart of a surviving list whose imported entries an import has all replaced, as a
-// change of person does. That is unnecessary if the chart's Patient or its shard has survived too.
+// compareBindings suspects each chart whose patient has left it, or has become another person, in a surviving ledger shard.
+func (s *ledgerGuard) compareBindings(ctx context.Context, saved, current envelope.Plaintext) (err error) {
+	savedShard, _, _ := bulk.DecodeState[ledgerShard](saved) // a damaged shard names nobody
+	currentShard, _, _ := bulk.DecodeState[ledgerShard](current)
+	if currentShard.RunID <= savedShard.RunID {
+		return nil
+	}
+	for patient, earlier := range savedShard.Bindings {
+		later := currentShard.Bindings[patient]
+		isOther := earlier.Person != nil && later.Person != nil && earlier.Person.Contradicts(*later.Person)
+		if hasChanged := isOther || later.ChartID != earlier.ChartID; err == nil && hasChanged && earlier.ChartID != "" {
+			err = s.suspectChart(ctx, earlier.ChartID)
+		}
+	}
+	return err
+}
+
+// compareLists suspects the chart of a surviving list whose imported entries an import has all replaced, as a change of person does.
 func (s *ledgerGuard) compareLists(ctx context.Context, saved, current envelope.Plaintext) error {
 	if provenance.Decode(current).HasSameImports(provenance.Decode(saved)) {
 		return nil
@@ -120,7 +144,11 @@ func (s *ledgerGuard) compareLists(ctx context.Context, saved, current envelope.
 	if len(currentURLs) == 0 || len(savedURLs) == 0 || slices.ContainsFunc(currentURLs, isSaved) {
 		return nil
 	}
-	chartID := chart.ParsePatientID(saved.Key)
+	return s.suspectChart(ctx, chart.ParsePatientID(saved.Key))
+}
+
+// suspectChart adds chartID to s.foreignCharts, unless its Patient or its chart shard has survived, which are better evidence.
+func (s *ledgerGuard) suspectChart(ctx context.Context, chartID string) error {
 	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
 	if err != nil || chart.HasEntries(patient.Value) {
 		return err

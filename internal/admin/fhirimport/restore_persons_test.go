@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 func newNamedChartOfA(t *testing.T) *testCluster {
@@ -57,6 +59,32 @@ func TestRestoreAfterLostDisksMixesNoPersons(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restoreBesideNewList gives chart 0 to B, who has only a list that A lacked. It then loses B's Patient,
+// the chart's shard and the records with moreKeys, and restores the backup of A.
+func restoreBesideNewList(t *testing.T, moreKeys ...string) {
+	c := newNamedCluster(t, "own")
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
+	saved := c.beginBackup().Finish()
+	requireNoError(t, c.reassignUnderLock())
+	c.loseRecords(append(moreKeys, patientKey, formatChartShardKey(plan.GetShard("0")))...)
+	if _, err := c.Restore(t.Context(), saved, backup.RestoreOptions{}); !errors.Is(err, backup.ErrOtherPerson) {
+		requireNoError(t, err)
+	}
+	c.checkOnePerson()
+}
+
+func TestSurvivingBindingShowsAnotherPerson(t *testing.T) {
+	t.Parallel()
+	restoreBesideNewList(t)
+}
+
+func TestRestoreMixesNoPersonsAfterTheLossOfAllEvidence(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "restore-8", "expected one person", func(t *testing.T) {
+		restoreBesideNewList(t, formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("0"))))
+	})
 }
 
 func TestRestoreAfterLostDisksReplacesAFormerPersonThatHasSurvived(t *testing.T) {
