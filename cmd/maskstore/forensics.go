@@ -147,9 +147,10 @@ func newRevertCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := forensics.Revert(ctx, store, forensics.RevertOptions{ClientID: flags.clientID, Since: flags.since.Time, IsDryRun: isDryRun})
+		options := forensics.RevertOptions{ClientID: flags.clientID, Since: flags.since.Time, IsDryRun: isDryRun}
+		report, err := revertExclusively(ctx, command, store, options)
 		if err != nil {
-			return fmt.Errorf("the revert is incomplete; run the command again: %w", err)
+			return err
 		}
 		return printRevert(command, report, isDryRun)
 	})

@@ -22,13 +22,6 @@ func (s *Store) Replace(ctx context.Context, base wire.Version, plaintext envelo
 	return s.replaceVersion(ctx, newReplacement(base, plaintext))
 }
 
-// ReplaceAs is Replace with a WriteRequest.Actor.
-func (s *Store) ReplaceAs(ctx context.Context, actor string, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	request := newReplacement(base, plaintext)
-	request.Actor = actor
-	return s.replaceVersion(ctx, request)
-}
-
 // RestoredValue is a value from a backup. WriteRequest explains the other fields.
 type RestoredValue struct {
 	envelope.Plaintext

@@ -16,7 +16,7 @@ func (s *Store) UpdateWithGuard(
 	return s.Write(ctx, WriteRequest{Key: key, Change: Update{change}, IsBulk: true, Guard: guard})
 }
 
-// ReplaceWithGuard is ReplaceAs with a guard.
+// ReplaceWithGuard is Replace with a WriteRequest.Actor and a guard.
 func (s *Store) ReplaceWithGuard(
 	ctx context.Context, actor string, base wire.Version, plaintext envelope.Plaintext, guard func() error,
 ) (wire.Version, error) {

@@ -5,6 +5,6 @@
 - **Symptom:** After a write with an unknown outcome, the record counted as "need no change", and was missing from the differences.
 - **Cause:** The next comparison found the restore's own value.
 - **Fix:** Restore reports the difference that caused the write. The same holds for the creation of a record without a read.
-- **Test:** `TestRestoreCountsAWriteWithAnUnknownOutcome` in internal/admin/fhirimport.
+- **Test:** `TestRestoreCountsAnUnconfirmedWriteAsStored` in internal/admin/fhirimport.
 - **Cost:** None.
 - **Failed attempts:** None.

@@ -1,6 +1,6 @@
 # A restore dropped the mark of an incomplete list
 
-- **ID:** restore-mark-1. **Status:** fixed. **Found by:** a model-run tester, on real processes.
+- **ID:** restore-mark-1, 0.6 restore-15 and 0.6 restore-5. **Status:** fixed. **Found by:** a model-run tester, on real processes.
 - **Symptom:** After `restore --overwrite`, a list that lacked an allergy read as complete. Either the backup had the mark and the list had the same value without it, or import had marked the list since the backup.
 - **Cause:** Restore compared only values, and wrote only the backup's provenance.
 - **Fix:** A restored list has the marks of both sides, and a missing mark is a difference. A list that is stale, or is an older backup's copy, gives none of its own, because the backup shows that import has removed them.

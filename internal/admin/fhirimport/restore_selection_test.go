@@ -34,7 +34,7 @@ func TestOverwriteReturnsTheImportMarksOfAnEqualValue(t *testing.T) {
 }
 
 // 0.6 review-7
-func TestRestoreCountsAWriteWithAnUnknownOutcome(t *testing.T) {
+func TestRestoreCountsAnUnconfirmedWriteAsStored(t *testing.T) {
 	t.Parallel()
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))

@@ -3,9 +3,11 @@ package forensics
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -16,7 +18,9 @@ import (
 // step is the planned revert of one record.
 type step struct {
 	RevertedRecord
-	base, target wire.Version // the current version, and the one to restore
+	base, target   wire.Version // the current version, and the one to restore
+	baseProvenance provenance.Provenance
+	targetTime     time.Time
 	// These say whether base and target are Bundles with an entry.
 	hasEntries, restoresEntries bool
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/chart"
@@ -25,6 +26,9 @@ type RevertOptions struct {
 	ClientID string
 	Since    time.Time
 	IsDryRun bool
+	Ledgers  LedgerGuard
+	// CheckWrite is the records.WriteRequest.Guard of each write. A dry run needs none.
+	CheckWrite func(context.Context) error
 }
 
 // RevertedRecord is the result for one record.
@@ -111,6 +115,9 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 			if err == nil {
 				steps[index], err = planStep(planCtx, store, id, suspicions[id])
 			}
+			if err == nil && steps[index] != nil {
+				err = checkLedgers(planCtx, options.Ledgers, steps[index])
+			}
 			if err != nil {
 				return fmt.Errorf("record %v: %w", id, err)
 			}
@@ -125,7 +132,7 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 		if options.IsDryRun {
 			return nil
 		}
-		return writeStep(ctx, store, next, suspicions[next.Record])
+		return writeStep(ctx, store, next, suspicions[next.Record], options)
 	})
 	report := RevertReport{Records: make([]RevertedRecord, len(steps)), Gaps: changes.Gaps}
 	for index, executed := range steps {
@@ -155,6 +162,8 @@ func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s sus
 		RevertedRecord: RevertedRecord{Record: id, Key: current.Key, Outcome: p.outcome, Detail: p.reason},
 		base:           current.Version,
 		target:         p.target.Version,
+		targetTime:     p.target.Time,
+		baseProvenance: provenance.Decode(current.Plaintext),
 		hasEntries:     chart.HasEntries(current.Value),
 	}
 	if p.outcome == OutcomeRestored {
@@ -175,7 +184,7 @@ func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s sus
 	return planned, nil
 }
 
-func writeStep(ctx context.Context, store *records.Store, planned *step, s suspicion) error {
+func writeStep(ctx context.Context, store *records.Store, planned *step, s suspicion, options RevertOptions) error {
 	restored := envelope.Plaintext{Deleted: true}
 	if planned.Outcome == OutcomeRestored {
 		earlier, err := store.ReadArchivedVersionByID(ctx, planned.Record, planned.target)
@@ -186,7 +195,11 @@ func writeStep(ctx context.Context, store *records.Store, planned *step, s suspi
 	}
 	restored.Key = planned.Key
 	restored.Writer = s.adminID
-	_, err := store.ReplaceAs(ctx, s.formatRevertActor(planned.Detail), planned.base, restored)
+	if err := options.Ledgers.PrepareWrite(ctx, planned.Key, planned.baseProvenance, provenance.Decode(restored)); err != nil {
+		return err
+	}
+	guard := func() error { return options.CheckWrite(ctx) }
+	_, err := store.ReplaceWithGuard(ctx, s.formatRevertActor(planned.Detail), planned.base, restored, guard)
 	if errors.Is(err, records.ErrConflict) {
 		planned.setConflict("another client has written meanwhile")
 		return nil
