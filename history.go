@@ -34,6 +34,7 @@ const (
 	ContentDeletion      = records.ContentDeletion
 	ContentMissing       = records.ContentMissing
 	ContentErased        = records.ContentErased
+	ContentWithheld      = records.ContentWithheld
 	ContentUndecryptable = records.ContentUndecryptable
 )
 

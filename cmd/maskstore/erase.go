@@ -35,6 +35,9 @@ so name several patients in one command. After an interruption, run it again.`,
 			if err := request.Validate(); err != nil {
 				return usageError{err}
 			}
+			if err := checkAgentsAreListed(command); err != nil {
+				return err
+			}
 			return runWithEraser(command, flags.options, func(eraser *erasure.Eraser) error {
 				return runErase(command, eraser, request, isConfirmed)
 			})
@@ -44,8 +47,17 @@ so name several patients in one command. After an interruption, run it again.`,
 	command.Flags().StringArrayVar(&request.Keys, "key", nil, "erase the record with this `KEY`; repeatable")
 	command.Flags().StringArrayVar(&request.PatientIDs, "patient", nil, "erase every record under Patient/`ID`/; repeatable")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "erase the records, which cannot be undone")
-	command.AddCommand(newEraseStatusCommand())
+	command.Flags().BoolVar(&request.AllowsUnknown, "allow-unknown", false, "also erase a key or a patient that has no record, so that no import or restore adds it")
+	command.AddCommand(newEraseStatusCommand(), newEraseRepeatCommand())
 	return command
+}
+
+func checkAgentsAreListed(command *cobra.Command) error {
+	configuration, err := loadConfig(command, config.LoadClient)
+	if err != nil {
+		return err
+	}
+	return erasure.CheckAgentsAreListed(configuration)
 }
 
 func runWithEraser(command *cobra.Command, options bulk.Options, run func(*erasure.Eraser) error) error {
@@ -98,7 +110,8 @@ func newEraseStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "List the erasures, and when the servers' files no longer hold their values",
 		Long: `Status lists each erased key and patient with its deadline, by which every correct server that runs
-has compacted the values away. It exits with 1 if an erasure is unfinished. Run that one again.`,
+has compacted the values away. It exits with 1 if an erasure is unfinished, or if a repair agent
+does not confirm that its archive has applied all erasures.`,
 		Example: "  maskstore erase status --config admin.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -108,6 +121,9 @@ has compacted the values away. It exits with 1 if an erasure is unfinished. Run 
 					return err
 				}
 				err = printReport(command, statuses, func() error { return printErasures(command.OutOrStdout(), statuses) })
+				if len(statuses) > 0 {
+					err = errors.Join(err, checkAgentsAreListed(command), eraser.CheckArchives(command.Context()))
+				}
 				return errors.Join(err, erasure.CheckFinished(statuses))
 			})
 		},
@@ -115,6 +131,28 @@ has compacted the values away. It exits with 1 if an erasure is unfinished. Run 
 	addConfigFlag(command, "admin.toml")
 	addTimeoutFlag(command, bulk.DefaultTimeout)
 	addJSONFlag(command)
+	return command
+}
+
+func newEraseRepeatCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "repeat",
+		Short: "Apply the finished erasures to the archives that have missed them",
+		Long: `Repeat has each new or outdated archive destroy the values of all finished erasures, and replaces a
+damaged list of erasures with the administrator's copy. It keeps what clients have written since an erasure.`,
+		Example: "  maskstore erase repeat --config admin.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkAgentsAreListed(command); err != nil {
+				return err
+			}
+			return runWithEraser(command, bulk.Options{Timeout: getTimeout(command)}, func(eraser *erasure.Eraser) error {
+				return eraser.UpdateArchives(command.Context())
+			})
+		},
+	}
+	addConfigFlag(command, "admin.toml")
+	addTimeoutFlag(command, bulk.DefaultTimeout)
 	return command
 }
 

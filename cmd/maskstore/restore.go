@@ -15,7 +15,7 @@ import (
 func newRestoreCommand() *cobra.Command {
 	var flags bulkFlags
 	var input backup.Input
-	var isVerifyOnly bool
+	var isVerifyOnly, hasNoErasureLog bool
 	var options backup.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore FILE",
@@ -42,7 +42,7 @@ admin.toml, and waits for the others. Those need only a certificate with the rol
 				return runVerification(command, input)
 			}
 			options.Options = flags.options
-			return runRestore(command, backup.FileRestore{Input: input, Options: options}, flags)
+			return runRestore(command, backup.FileRestore{Input: input, Options: options, HasNoErasureLog: hasNoErasureLog}, flags)
 		},
 	}
 	flags.addCommonFlags(command, "admin.toml")
@@ -53,6 +53,7 @@ admin.toml, and waits for the others. Those need only a certificate with the rol
 	command.Flags().StringVar(&flags.conflictsPath, "conflicts", "", "list the records that keep a different value in the new `FILE`, as JSON lines")
 	command.Flags().BoolVar(&input.AllowsIncomplete, "allow-incomplete", false, "accept a backup whose export omitted records")
 	command.Flags().StringVar(&input.SecretsPath, "secrets", "", "secrets `FILE` of the exported cluster (default that of --config)")
+	command.Flags().BoolVar(&hasNoErasureLog, "no-erasure-log", false, "accept another cluster's backup without that cluster's erasures.json")
 	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only verify the backup, without a cluster")
 	command.Flags().Func("part", "restore only this `NUMBER/COUNT` of the records, while other hosts restore the other parts",
 		func(text string) error { return options.Part.UnmarshalText([]byte(text)) })

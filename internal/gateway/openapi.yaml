@@ -617,7 +617,7 @@ components:
                     client: {type: string}
                     actor: {type: string}
               authors_omitted: {type: boolean}
-              content: {type: string, enum: [value, deletion, missing, erased, undecryptable]}
+              content: {type: string, enum: [value, deletion, missing, erased, withheld, undecryptable]}
               size: {type: integer}
               base_missing: {type: boolean, description: True if the archives lack the version that this one replaced.}
     BatchResult:

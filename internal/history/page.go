@@ -32,6 +32,8 @@ type Query struct {
 type Erasure struct {
 	Record wire.RecordID `json:"record"`
 	Below  wire.Version  `json:"below"`
+	// KeepsLaterVersions spares each version above Below that has a Commit from the record's current generation.
+	KeepsLaterVersions bool `json:"keeps_later_versions,omitempty"`
 }
 
 // Entry is what b+1 members of a record's group have reported about one ETag.
@@ -48,6 +50,8 @@ type Entry struct {
 	IsErased    bool `json:"is_erased,omitempty"`
 	// Stored is the envelope, or nil if the archive lacks it.
 	Stored []byte `json:"stored,omitempty"`
+	// ErasureDigests, in a result of MergePages, has the ErasureDigest of each page with Stored.
+	ErasureDigests []wire.RecordID `json:"-"`
 }
 
 // Interval is a period on an archive's clock.
@@ -64,6 +68,8 @@ type Page struct {
 	Covered []Interval `json:"covered"`
 	// IsCurrent says that the last period ends after the arrival of the Query.
 	IsCurrent bool `json:"is_current"`
+	// ErasureDigest identifies the erasures that the archive had applied before it read Entries.
+	ErasureDigest wire.RecordID `json:"erasure_digest,omitzero"`
 }
 
 // MergePages combines the answers of several archives to one Query. Each fills the gaps of the others.
@@ -73,6 +79,9 @@ func MergePages(pages []Page) (merged Page) {
 	var covered []Interval
 	for _, page := range pages {
 		for _, entry := range page.Entries {
+			if entry.ETag.MatchesValue(entry.Stored) {
+				entry.ErasureDigests = []wire.RecordID{page.ErasureDigest}
+			}
 			entries[entry.ETag] = mergeEntries(entry, entries[entry.ETag])
 		}
 		if page.HasMore && len(page.Entries) > 0 {
@@ -91,6 +100,7 @@ func MergePages(pages []Page) (merged Page) {
 func mergeEntries(entry, other Entry) Entry {
 	entry.Time = cmp.Or(other.Time, entry.Time)
 	entry.SenderIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(entry.SenderIDs, other.SenderIDs))))
+	entry.ErasureDigests = slices.Concat(entry.ErasureDigests, other.ErasureDigests)
 	entry.WasStored = entry.WasStored || other.WasStored
 	entry.IsCommitted = entry.IsCommitted || other.IsCommitted
 	entry.IsReplaced = entry.IsReplaced || other.IsReplaced

@@ -63,6 +63,8 @@ const (
 	ContentDeletion Content = "deletion"
 	ContentMissing  Content = "missing"
 	ContentErased   Content = "erased"
+	// ContentWithheld is a value that may be about a patient who has left the chart. Only the administrator reads it.
+	ContentWithheld Content = "withheld"
 	// ContentUndecryptable is a value for which this client lacks the key, or the junk of a breached client.
 	ContentUndecryptable Content = "undecryptable"
 )
@@ -89,7 +91,8 @@ type HistoryEntry struct {
 	// IsRewrite says that an import or a restore has stored the value of Base again, and changed only its provenance.
 	IsRewrite bool `json:"-"`
 
-	link baseLink
+	link        baseLink
+	mayBeErased bool // see errMayBeErased
 }
 
 // ReadHistory returns the History together with ErrIncomplete if that has a gap, or lacks a version between two others.
@@ -111,6 +114,7 @@ func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request Histo
 		return History{}, err
 	}
 	deadline, _ := ctx.Deadline()
+	rules := s.newHistoryRules(ctx, limit)
 	evidence := HistoryEvidence{
 		Current:            current,
 		IsCurrentDecrypted: err == nil,
@@ -121,7 +125,7 @@ func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request Histo
 			return s.queryArchives(ctx, query, func(history.Page) bool { return false })
 		},
 		OpenVersion: func(archived history.Entry) (Record, error) {
-			return s.openArchivedVersion(ctx, id, request.Key, archived, limit)
+			return s.openArchivedVersion(ctx, id, request.Key, archived, limit, rules)
 		},
 	}
 	return evidence.BuildHistory(request)
@@ -161,14 +165,39 @@ func (s *Store) GetArchiveClient() history.Client {
 	return history.Client{AgentClient: client, Agents: agents}
 }
 
-// openArchivedVersion returns ErrVersionNotKept if the archives lack the value, or have one that is not authentic.
+// historyRules load, at most once for each call, the records that decide which archived values it may return.
+type historyRules struct {
+	loadErasures   erasureLoader
+	loadDepartures departureLoader
+}
+
+func (s *Store) newHistoryRules(ctx context.Context, limit *MemoryLimit) historyRules {
+	return historyRules{s.newErasureLoader(ctx, limit), s.newDepartureLoader(ctx, limit)}
+}
+
+// openArchivedVersion decrypts every archived value that a caller gets. It returns ErrVersionNotKept
+// if the archives lack the value or have one that is not authentic, errMayBeErased if it may be erased data, and errDeparted if it may be another person's.
 func (s *Store) openArchivedVersion(
-	ctx context.Context, id wire.RecordID, key string, archived history.Entry, limit *MemoryLimit,
+	ctx context.Context, id wire.RecordID, key string, archived history.Entry, limit *MemoryLimit, rules historyRules,
 ) (Record, error) {
 	if !archived.ETag.MatchesValue(archived.Stored) {
 		return Record{}, ErrVersionNotKept
 	}
-	return s.openRecord(ctx, id, key, register.ReadResult{Version: archived.ETag, Value: archived.Stored}, limit)
+	record, err := s.openRecord(ctx, id, key, register.ReadResult{Version: archived.ETag, Value: archived.Stored}, limit)
+	if err != nil || record.Deleted {
+		return record, err
+	}
+	erasures, err := rules.loadErasures()
+	if err != nil {
+		return Record{}, err
+	}
+	if !erasures.allowsValue(record.Key, archived.ErasureDigests) {
+		return Record{}, errMayBeErased
+	}
+	if err := s.checkDepartures(record, archived, rules.loadDepartures); err != nil {
+		return Record{}, err
+	}
+	return record, nil
 }
 
 // NewIncompleteHistoryError returns an ErrIncomplete with another text.
@@ -207,7 +236,14 @@ func (s *Store) readArchivedVersion(
 	hasValue := func(page history.Page) bool {
 		return len(page.Entries) > 0 && page.Entries[0].ETag.String() == text && page.Entries[0].Stored != nil
 	}
-	answer, err := s.queryArchives(ctx, query, hasValue)
+	rules := s.newHistoryRules(ctx, limit)
+	answer, err := s.queryArchives(ctx, query, func(page history.Page) bool {
+		if !hasValue(page) {
+			return false
+		}
+		erasures, err := rules.loadErasures()
+		return err != nil || page.ErasureDigest == erasures.digest || (key != "" && erasures.allowsValue(key, nil))
+	})
 	if err != nil {
 		return Record{}, err
 	}
@@ -215,7 +251,7 @@ func (s *Store) readArchivedVersion(
 	isErased := len(page.Entries) > 0 && page.Entries[0].ETag.String() == text && page.Entries[0].IsErased
 	switch {
 	case hasValue(page):
-		return s.openArchivedVersion(ctx, id, key, page.Entries[0], limit)
+		return s.openArchivedVersion(ctx, id, key, page.Entries[0], limit, rules)
 	case answer.Failure != nil && !isErased:
 		return Record{}, fmt.Errorf("%w: only an agent that has not answered may have the value of version %s: %w",
 			register.ErrUnavailable, text, answer.Failure)

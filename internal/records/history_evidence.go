@@ -99,6 +99,10 @@ func (e HistoryEvidence) describeVersion(archived history.Entry) (HistoryEntry, 
 		entry.addContent(record)
 	case errors.Is(err, ErrUndecryptable):
 		entry.Content = ContentUndecryptable
+	case errors.Is(err, errDeparted):
+		entry.Content = ContentWithheld
+	case errors.Is(err, errMayBeErased):
+		entry.mayBeErased = true
 	case !errors.Is(err, ErrVersionNotKept):
 		return HistoryEntry{}, err
 	}
@@ -190,6 +194,9 @@ func finishHistory(result History, maxCount int, failure error) (History, error)
 	if len(result.Gaps) > 0 || holeCount > 0 {
 		return result, NewIncompleteHistoryError(
 			"the history is incomplete: periods in which writes may be missing: %d; versions whose base is missing: %d", len(result.Gaps), holeCount)
+	}
+	if slices.ContainsFunc(result.Entries, func(entry HistoryEntry) bool { return entry.mayBeErased && entry.Content == ContentMissing }) {
+		return result, NewIncompleteHistoryError("the history is incomplete: %v", errMayBeErased)
 	}
 	lacksValue := func(entry HistoryEntry) bool {
 		return entry.Content == ContentMissing && entry.Effect != EffectReplaced

@@ -9,4 +9,6 @@ type Cluster struct {
 	Ledgers bulk.Ledgers
 	// ErasureLogPath is erasure.Eraser.LogPath.
 	ErasureLogPath string
+	// SourceLogPath is erasure.Backup.LogPath.
+	SourceLogPath string
 }

@@ -37,6 +37,7 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Opt
 	}
 	listIdleSources := c.Ledgers.WatchSources(ctx, options)
 	charts := c.watchCharts(ctx, options, startedAt)
+	snapshotErasures := c.beginErasureSnapshot(ctx, options)
 	result.Header = archive.Header{ClusterID: clusterMap.ClusterID, StartedAt: startedAt, Epoch: clusterMap.Epoch}
 	writer, err := archive.NewWriter(output, c.Keyring, clusterMap.ValueKeyID, result.Header)
 	if err != nil {
@@ -53,7 +54,7 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Opt
 			result.UnavailableErr = cmp.Or(result.UnavailableErr, readErr)
 		}
 		result.addRecord(record)
-		return writer.WriteRecord(record)
+		return writer.WriteRecord(snapshotErasures(record))
 	}
 	lockID := c.Keyring.GetRecordID(commandlock.Key).String()
 	err = c.RunFullScan(ctx, clusterMap, options, func(record bulk.Record, readErr error) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/records"
@@ -56,7 +57,7 @@ var ErrUnknownHistory = errors.New("they may be older or newer than the backup's
 
 // isFinished reports whether a restore that has returned err has handled every selected record.
 func isFinished(err error) bool {
-	keepsValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson)
+	keepsValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson) || errors.Is(err, erasure.ErrUnadopted)
 	return err == nil || keepsValues || errors.Is(err, ErrUnappliedDeletions)
 }
 

@@ -29,8 +29,8 @@ func (o RestoreOptions) selectsState() bool {
 
 // prepareErasures sets s.erasures, and adds those of the backup and of the administrator's log to the cluster's list.
 func (s *stateRestorer) prepareErasures(ctx context.Context) error {
-	all, err := s.newEraser().ShareErasures(ctx, s.source.erasures, s.options.IsDryRun)
-	s.erasures = all.Select(s.followsBackup)
+	var err error
+	s.erasures, err = s.newEraser().ShareErasures(ctx, s.describeBackup(), s.options.IsDryRun)
 	if err == nil && len(s.erasures.Patients) > 0 && s.options.selectsState() && !s.options.IsDryRun && s.store.ScanRecords == nil {
 		return errors.New("a patient was erased after the backup began, and only the administrator can repeat " +
 			"that in import's own records, so no record was written; use admin.toml")
@@ -38,8 +38,11 @@ func (s *stateRestorer) prepareErasures(ctx context.Context) error {
 	return err
 }
 
-func (s *stateRestorer) followsBackup(erasure bulk.Erasure) bool {
-	return erasure.FollowsBackup(s.source.Summary.StartedAt.UnixMicro())
+func (s *stateRestorer) describeBackup() erasure.Backup {
+	return erasure.Backup{
+		ClusterID: s.source.Summary.ClusterID, StartedAt: s.source.Summary.StartedAt.UnixMicro(),
+		Erasures: s.source.erasures, LogPath: s.restorer.SourceLogPath,
+	}
 }
 
 // checkErasures follows the last record. It marks the erasures that have begun meanwhile as unfinished.
@@ -48,10 +51,10 @@ func (s *stateRestorer) checkErasures(ctx context.Context) error {
 		return nil
 	}
 	listed, err := s.store.ReadErasures(ctx)
-	missed := listed.Select(s.followsBackup)
+	missed := listed.SelectAfterBackup(s.source.erasures, s.describeBackup().StartedAt)
 	markMissed := func(targets, known map[string]bulk.Erasure) {
 		for target, erasure := range targets {
-			targets[target] = bulk.Erasure{StartedAt: max(time.Now().UnixMicro(), erasure.FinishedAt+1)}
+			targets[target] = bulk.Erasure{StartedAt: max(time.Now().UnixMicro(), erasure.StartedAt+1, erasure.FinishedAt+1)}
 			if _, isKnown := known[target]; isKnown {
 				delete(targets, target)
 			}
@@ -69,9 +72,44 @@ func (s *stateRestorer) checkErasures(ctx context.Context) error {
 
 // repeatErasures follows the last record of all parts.
 func (s *stateRestorer) repeatErasures(ctx context.Context) error {
-	mayHaveErasedData := len(s.erasures.Patients) > 0 || s.restorer.followsRecovery()
-	if !mayHaveErasedData || !s.options.selectsState() || s.options.IsDryRun || s.store.ScanRecords == nil {
+	if s.options.IsDryRun || s.store.ScanRecords == nil {
 		return nil
 	}
-	return s.newEraser().RepeatErasures(ctx)
+	if mayHaveErasedData := len(s.erasures.Patients) > 0 || s.restorer.followsRecovery(); mayHaveErasedData && s.options.selectsState() {
+		if err := s.newEraser().RepeatErasures(ctx); err != nil {
+			return err
+		}
+	}
+	return s.newEraser().AdoptErasures(ctx, s.describeBackup())
+}
+
+// findSourceLog returns Cluster.SourceLogPath. The other parts get the erasures from part 1.
+func (r FileRestore) findSourceLog(source *Backup) (string, error) {
+	_, store, err := r.Configuration.Open()
+	if err != nil || source.Summary.ClusterID == store.Map().ClusterID || !r.Options.Part.finishesRestore() {
+		return "", err
+	}
+	path, err := erasure.FindSourceLog(source.Summary.ClusterID, r.SecretsPath, erasure.GetLogPath(r.Configuration))
+	if r.HasNoErasureLog {
+		return path, nil
+	}
+	return path, err
+}
+
+// beginErasureSnapshot precedes the scan of an export. Its result changes the scanned list of erasures, so that
+// only those erasures count as finished which precede every record of the backup. A restore then needs no clock.
+func (c *Cluster) beginErasureSnapshot(ctx context.Context, options bulk.Options) func(bulk.Record) bulk.Record {
+	initial, readErr := (&bulk.StateStore{Cluster: c.Cluster, Options: options}).ReadErasures(ctx)
+	return func(record bulk.Record) bulk.Record {
+		if record.Key != bulk.ErasuresKey || record.Deleted || record.IsOmitted || readErr != nil {
+			return record
+		}
+		scanned, _, err := bulk.DecodeState[bulk.Erasures](record.Plaintext)
+		snapshot := initial.Merge(scanned.WithFinishTime(0))
+		snapshot.PrecedesBackup = true
+		if value, encodeErr := bulk.EncodeState(&snapshot); err == nil && encodeErr == nil {
+			record.Value = value
+		}
+		return record
+	}
 }

@@ -26,8 +26,12 @@ type FileRestore struct {
 	Input         // an empty SecretsPath means that of Configuration
 	Options       RestoreOptions
 	Configuration config.Client
+	// HasNoErasureLog accepts another cluster's backup without that cluster's log of erasures.
+	HasNoErasureLog bool
 	// Connect opens a connection to the cluster of Configuration.
 	Connect func(context.Context, bulk.Options) (*Cluster, error)
+
+	sourceLogPath string // see Cluster.SourceLogPath
 }
 
 // Stage says how far VerifyFile or RestoreFile has come. An error may follow any stage.
@@ -83,6 +87,9 @@ func RestoreFile(ctx context.Context, restore FileRestore) (result Result, err e
 		return Result{Stage: StageRejected, Summary: source.Summary}, err
 	}
 	s := &suspension{FileRestore: restore, source: source}
+	if s.sourceLogPath, err = restore.findSourceLog(source); err != nil {
+		return result, err
+	}
 	err = s.runRestore(ctx)
 	return s.result, err
 }
@@ -95,6 +102,7 @@ func (s *suspension) restoreRecords(ctx context.Context) error {
 	}
 	defer c.Close()
 	c.ErasureLogPath = erasure.GetLogPath(s.Configuration)
+	c.SourceLogPath = s.sourceLogPath
 	counts, err := c.Restore(ctx, s.source, s.Options)
 	if isFinished(err) {
 		s.result = Result{Stage: StageFinished, Summary: s.source.Summary, Counts: counts}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -28,8 +29,9 @@ type Ledgers interface {
 
 // ErasedState is what import's own records have about erased charts.
 type ErasedState struct {
-	ListKeys  []string // of the lists that an import has written, or may yet write
-	StateKeys []string // of import's own records whose current or earlier values may be about the charts
+	ListKeys  []string                    // of the lists that an import has written, or may yet write
+	StateKeys []string                    // of import's own records whose current or earlier values may be about the charts
+	Patients  []erasurelist.SourcePatient // those that are bound to the charts
 }
 
 // Restore describes one restore to Ledgers.

@@ -1,34 +1,21 @@
 package bulk
 
 import (
-	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 
-	"github.com/klauspost/compress/zstd"
-
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/stateformat"
 )
 
-// The first byte of a record of import's own state is its format. A gob stream of a type of package ledger follows,
-// which every format but the first compresses with zstd.
+// The formats of a record of import's own state, which holds a type of package ledger.
 const (
-	FirstStateFormat = 1
-	StateFormat      = 4
-)
-
-// maxStateBytes limits the decompressed size of a record of import's own state.
-const maxStateBytes = 64 << 20
-
-// Neither call can fail with these options.
-var (
-	stateCompressor, _ = zstd.NewWriter(nil,
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20))
-	stateDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxStateBytes))
+	FirstStateFormat = stateformat.First
+	StateFormat      = stateformat.Current
 )
 
 // ErrUnchanged ends an update without a write.
@@ -54,34 +41,13 @@ func DecodeState[T any, P StoredState[T]](record envelope.Plaintext) (state T, e
 	if record.Key == "" || record.Deleted {
 		return state, 0, nil
 	}
-	if len(record.Value) == 0 || record.Value[0] < FirstStateFormat || record.Value[0] > StateFormat {
-		return state, 0, fmt.Errorf(
-			"the value does not begin with a format version from %d to %d",
-			FirstStateFormat,
-			StateFormat,
-		)
-	}
-	format, encoded := record.Value[0], record.Value[1:]
-	if format != FirstStateFormat {
-		encoded, err = stateDecompressor.DecodeAll(encoded, nil)
-	}
-	if err != nil {
-		return state, 0, err
-	}
-	err = P(&state).DecodeStored(format, gob.NewDecoder(bytes.NewReader(encoded)))
-	return state, len(encoded), err
+	encodedBytes, err = stateformat.DecodeValue(record.Value, P(&state).DecodeStored)
+	return state, encodedBytes, err
 }
 
 // EncodeState returns the value of a record that holds state.
 func EncodeState[T any, P StoredState[T]](state P) ([]byte, error) {
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(state.ConvertToStored()); err != nil {
-		return nil, err
-	}
-	if encoded.Len() > maxStateBytes {
-		return nil, fmt.Errorf("the state has %d bytes, expected at most %d", encoded.Len(), maxStateBytes)
-	}
-	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{StateFormat}), nil
+	return stateformat.EncodeValue(state.ConvertToStored())
 }
 
 // StateStore reads and writes import's own records.

@@ -6,7 +6,6 @@
 package erasure
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,15 +20,8 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
-)
-
-const (
-	// archiveBatchSize is the number of records in one request to the archives, which each compact their files for it.
-	archiveBatchSize = 256
-	archiveTimeout   = 10 * time.Minute
 )
 
 // ErrNeedsAdministrator means that a command of this package was started without the administrator's configuration.
@@ -49,6 +41,8 @@ type Eraser struct {
 type Request struct {
 	Keys       []string
 	PatientIDs []string // each stands for every key that begins with Patient/ID/
+	// AllowsUnknown also erases a target that has neither a record nor an earlier erasure.
+	AllowsUnknown bool
 }
 
 // Result describes an erasure.
@@ -145,47 +139,56 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 		return result, err
 	}
 	log.Erasures = log.Erasures.Merge(listed)
+	if err := e.checkTargets(ctx, request, log.Erasures); err != nil {
+		return result, err
+	}
+	update := e.beginArchiveUpdate(ctx, log.Erasures)
 	times := bulk.Erasure{StartedAt: getTimeAfter(log.Erasures)}
 	erasures := request.convertToErasures(times)
 	if err := e.addErasures(ctx, &log, erasures); err != nil {
 		return result, err
 	}
-	found := newFoundKeys(request)
+	found := newFoundKeys(erasures)
 	// The servers' records are deleted even while an archive is down.
-	archiveErr := e.searchArchives(ctx, found, true)
+	archiveErr := cmp.Or(update.err, e.searchArchives(ctx, found, true))
 	if err := e.searchServers(ctx, found); err != nil {
 		return result, err
 	}
 	result.Keys = found.listErasedKeys()
-	deleteRecords := func(listKeys []string) error {
-		if err := e.addPendingKeys(&log, slices.Collect(maps.Keys(found.stateKeys))); err != nil {
+	deleteRecords := func(state bulk.ErasedState) error {
+		if err := e.addStateKeys(ctx, &log, state, found); err != nil {
 			return err
 		}
 		// A key that reads as never written may have a failed or lost write, whose value an archive keeps.
-		return e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), listKeys))
+		return e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys))
 	}
-	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords); err != nil {
+	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords, false); err != nil {
 		return result, err
 	}
 	if archiveErr != nil {
 		return result, wrapArchiveError(archiveErr)
 	}
-	times.FinishedAt = max(time.Now().UnixMicro(), times.StartedAt)
-	// The cluster's list comes first, so that the status is unfinished until import and restore know better.
-	finished := request.convertToErasures(times)
-	if _, err := e.newStore().MergeErasures(ctx, finished); err != nil {
-		return result, err
+	return result, e.finishErasures(ctx, &log, update, erasures)
+}
+
+// finishErasures follows destroyData, which has erased the data of erasures in every archive of update.
+func (e *Eraser) finishErasures(ctx context.Context, log *erasureLog, update archiveUpdate, erasures bulk.Erasures) error {
+	finished := erasures.WithFinishTime(getTimeAfter(log.Erasures))
+	if err := e.finishArchiveUpdate(ctx, *log, update, log.Erasures.Merge(finished)); err != nil {
+		return wrapArchiveError(err)
 	}
-	return result, e.addErasures(ctx, &log, finished)
+	// The cluster's list comes first, so that the status is unfinished until import and restore know better.
+	if _, err := e.newStore().MergeErasures(ctx, finished); err != nil {
+		return err
+	}
+	return e.addErasures(ctx, log, finished)
 }
 
 // getTimeAfter returns the current time, or a later one if the clock is behind one of erasures.
 func getTimeAfter(erasures bulk.Erasures) int64 {
 	now := time.Now().UnixMicro()
-	for _, targets := range []map[string]bulk.Erasure{erasures.Keys, erasures.Patients} {
-		for _, erasure := range targets {
-			now = max(now, erasure.FinishedAt+1)
-		}
+	for _, erasure := range erasures.ListErasures() {
+		now = max(now, erasure.StartedAt+1, erasure.FinishedAt+1)
 	}
 	return now
 }
@@ -200,16 +203,17 @@ func (e *Eraser) addErasures(ctx context.Context, log *erasureLog, erasures bulk
 	return err
 }
 
-// destroyData calls deleteRecords with the lists that import's ledgers have of the charts of erasures.
+// destroyData calls deleteRecords with what import's ledgers have of the charts of erasures.
 // It then removes those charts from import's own records, and the earlier values of all from the archives.
+// A repetition spares the archived versions that have followed the tombstones.
 func (e *Eraser) destroyData(
-	ctx context.Context, log *erasureLog, erasures bulk.Erasures, deleteRecords func(listKeys []string) error,
+	ctx context.Context, log *erasureLog, erasures bulk.Erasures, deleteRecords func(bulk.ErasedState) error, isRepetition bool,
 ) (archiveCount int, err error) {
 	prepare := func(state bulk.ErasedState) error {
 		if err := e.addPendingKeys(log, state.StateKeys); err != nil {
 			return err
 		}
-		return deleteRecords(state.ListKeys)
+		return deleteRecords(state)
 	}
 	if len(erasures.Patients) == 0 {
 		err = prepare(bulk.ErasedState{})
@@ -219,8 +223,14 @@ func (e *Eraser) destroyData(
 	if err != nil || e.defersArchives {
 		return 0, err
 	}
-	if archiveCount, err = e.eraseArchivedValues(ctx, log); err != nil {
-		return 0, wrapArchiveError(err)
+	if e.Archives != nil {
+		archived, err := e.listArchivedErasures(ctx, *log, log.PendingKeys, isRepetition)
+		if err == nil {
+			archiveCount, err = eraseArchivedValues(ctx, e.Archives(), archived)
+		}
+		if err != nil {
+			return 0, wrapArchiveError(err)
+		}
 	}
 	log.PendingKeys = nil
 	return archiveCount, e.saveLog(*log)
@@ -230,21 +240,38 @@ func wrapArchiveError(err error) error {
 	return fmt.Errorf("the records are deleted, but an archive may keep their earlier values: %w", err)
 }
 
+// addStateKeys makes the archives erase import's own records of found, and the lists that the patients of state have left.
+func (e *Eraser) addStateKeys(ctx context.Context, log *erasureLog, state bulk.ErasedState, found *foundKeys) error {
+	if err := e.addPendingKeys(log, slices.Collect(maps.Keys(found.stateKeys))); err != nil {
+		return err
+	}
+	return e.addFormerLists(ctx, log, state.Patients, found.stateKeys)
+}
+
 // addPendingKeys precedes the writes of keys, after which a repetition could no longer find them.
 func (e *Eraser) addPendingKeys(log *erasureLog, keys []string) error {
 	log.PendingKeys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(log.PendingKeys, keys))))
 	return e.saveLog(*log)
 }
 
-// writeTombstones deletes the Patient lists first, because the FHIR API takes a known patient's absent list for an empty one.
 func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []string) error {
+	return e.deleteRecords(ctx, log, keys, func(ctx context.Context, key string, current records.Record) (wire.Version, error) {
+		return e.writeTombstone(ctx, key, current, log.Erasures.HasChartKey(key))
+	})
+}
+
+// deleteRecords logs the version that writeTombstone returns for each key. It deletes the
+// Patient lists first, because the FHIR API takes a known patient's absent list for an empty one.
+func (e *Eraser) deleteRecords(
+	ctx context.Context, log *erasureLog, keys []string, writeTombstone func(context.Context, string, records.Record) (wire.Version, error),
+) error {
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	if err := e.addPendingKeys(log, keys); err != nil {
 		return err
 	}
 	var mutex sync.Mutex
 	deleteRecord := func(ctx context.Context, key string, current records.Record) error {
-		version, err := e.writeTombstone(ctx, key, current, log.Erasures.HasChartKey(key))
+		version, err := writeTombstone(ctx, key, current)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
@@ -284,29 +311,3 @@ func (e *Eraser) writeTombstone(ctx context.Context, key string, current records
 
 // isFence reports whether record is the tombstone of a key that never had a value, which no result lists.
 func isFence(record envelope.Plaintext) bool { return record.Deleted && record.Writer == "" }
-
-// eraseArchivedValues has the archives destroy the earlier values of log.PendingKeys.
-func (e *Eraser) eraseArchivedValues(ctx context.Context, log *erasureLog) (archiveCount int, err error) {
-	if e.Archives == nil {
-		return 0, nil
-	}
-	var mutex sync.Mutex
-	var erasures []history.Erasure
-	err = e.visitRecords(ctx, log.PendingKeys, func(_ context.Context, key string, current records.Record) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		below := cmp.Or(log.Tombstones[key], current.Version)
-		erasures = append(erasures, history.Erasure{Record: e.Keyring.GetRecordID(key), Below: below})
-		return nil
-	})
-	// Each file of an archive then belongs to one batch, and is rewritten once.
-	slices.SortFunc(erasures, func(a, b history.Erasure) int { return bytes.Compare(a.Record[:], b.Record[:]) })
-	for batch := range slices.Chunk(erasures, archiveBatchSize) {
-		if err == nil {
-			batchCtx, cancel := context.WithTimeout(ctx, archiveTimeout)
-			archiveCount, err = e.Archives().Erase(batchCtx, batch)
-			cancel()
-		}
-	}
-	return archiveCount, err
-}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -39,14 +40,22 @@ type erasureLog struct {
 	// Tombstones has the version that erased each key, in the cluster with ClusterID.
 	ClusterID  string                  `json:"clusterId"`
 	Tombstones map[string]wire.Version `json:"tombstones,omitempty"`
+	// FormerLists has the first version of each list without an erased patient who had left its chart.
+	FormerLists map[string]wire.Version `json:"formerLists,omitempty"`
 	// PendingKeys are the records whose earlier values the archives have yet to destroy.
 	PendingKeys []string `json:"pendingKeys,omitempty"`
+	// FormerClusterIDs are the clusters from which the log was copied.
+	FormerClusterIDs []string `json:"formerClusterIds,omitempty"`
+	// Foreign are the erasures that those clusters have finished. They are unfinished here until a restore adopts them.
+	Foreign bulk.Erasures `json:"foreign,omitzero"`
+	// BackupErasures has the start of each erasure that a restored backup follows, by the start of that backup.
+	BackupErasures map[int64][]int64 `json:"backupErasures,omitempty"`
 }
 
-// loadLog returns an empty log if there is none. It keeps only the erasures of another cluster's log.
-func (e *Eraser) loadLog() (erasureLog, error) {
+// readLog returns an empty log without a ClusterID if there is none.
+func readLog(path string) (erasureLog, error) {
 	log := erasureLog{Format: logFormat}
-	encoded, err := os.ReadFile(e.LogPath)
+	encoded, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(encoded, &log)
 	}
@@ -54,15 +63,36 @@ func (e *Eraser) loadLog() (erasureLog, error) {
 		err = fmt.Errorf("the format is %d, expected %d", log.Format, logFormat)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return log, fmt.Errorf("read the log of erasures %s: %w", e.LogPath, err)
+		return log, fmt.Errorf("read the log of erasures %s: %w", path, err)
 	}
-	if log.ClusterID != e.ClusterID {
-		log = erasureLog{Format: logFormat, Erasures: log.Erasures, ClusterID: e.ClusterID}
+	return log, nil
+}
+
+// loadLog returns the log for this cluster. It keeps only the erasures of another cluster's log.
+func (e *Eraser) loadLog() (erasureLog, error) {
+	log, err := readLog(e.LogPath)
+	if other := log; log.ClusterID != e.ClusterID {
+		log = erasureLog{Format: logFormat, ClusterID: e.ClusterID}
+		log.addForeignLog(other)
 	}
 	if log.Tombstones == nil {
 		log.Tombstones = map[string]wire.Version{}
 	}
-	return log, nil
+	return log, err
+}
+
+func (l *erasureLog) addForeignLog(other erasureLog) {
+	l.addForeignErasures(other.Erasures.Merge(other.Foreign))
+	if other.ClusterID != "" {
+		ids := slices.Concat(l.FormerClusterIDs, other.FormerClusterIDs, []string{other.ClusterID})
+		l.FormerClusterIDs = slices.Compact(slices.Sorted(slices.Values(ids)))
+	}
+}
+
+// addForeignErasures takes another cluster's list. An erasure is finished in each cluster by itself.
+func (l *erasureLog) addForeignErasures(foreign bulk.Erasures) {
+	l.Erasures = l.Erasures.Merge(foreign.WithFinishTime(0))
+	l.Foreign = l.Foreign.Merge(foreign.Select(bulk.Erasure.IsFinished))
 }
 
 func (e *Eraser) saveLog(log erasureLog) error {

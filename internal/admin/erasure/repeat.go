@@ -12,28 +12,15 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/storage"
 )
 
-// This file has what restore, recover and erase status need of the erasures.
+// This file repeats erasures, and lists them.
 
-// ShareErasures adds the log and added to the cluster's list, unless isDryRun, and returns all of them.
-func (e *Eraser) ShareErasures(ctx context.Context, added bulk.Erasures, isDryRun bool) (bulk.Erasures, error) {
-	log, err := e.loadLog()
-	if err != nil {
-		return bulk.Erasures{}, err
-	}
-	store := e.newStore()
-	if !isDryRun {
-		return store.MergeErasures(ctx, log.Erasures.Merge(added))
-	}
-	listed, err := store.ReadErasures(ctx)
-	return listed.Merge(log.Erasures).Merge(added), err
-}
-
-// RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's
-// own records, and each value that is older than its tombstone. It keeps what clients have written since.
+// RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and
+// each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive.
 func (e *Eraser) RepeatErasures(ctx context.Context) error {
 	log, unlock, err := e.lockLog(ctx)
 	defer unlock()
@@ -43,14 +30,61 @@ func (e *Eraser) RepeatErasures(ctx context.Context) error {
 	if log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures); err != nil || log.Erasures.IsEmpty() {
 		return err
 	}
-	_, err = e.destroyData(ctx, &log, log.Erasures, func([]string) error {
+	deleteStaleRecords := func(bulk.ErasedState) error {
 		staleKeys, err := e.findStaleKeys(ctx, log)
 		if err != nil {
 			return err
 		}
 		return e.writeTombstones(ctx, &log, staleKeys)
+	}
+	if _, err = e.destroyData(ctx, &log, log.Erasures, deleteStaleRecords, true); err != nil || e.defersArchives {
+		return err
+	}
+	return e.updateOutdatedArchives(ctx, log)
+}
+
+// UpdateArchives applies the finished erasures to the outdated archives, and then returns the result of CheckArchives.
+// It writes no record but the list of erasures.
+func (e *Eraser) UpdateArchives(ctx context.Context) error {
+	log, unlock, err := e.lockLog(ctx)
+	defer unlock()
+	if err == nil {
+		err = e.replaceDamagedList(ctx, log)
+	}
+	if err == nil {
+		log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures)
+	}
+	if err == nil {
+		err = e.updateOutdatedArchives(ctx, log)
+	}
+	if err != nil {
+		return err
+	}
+	return e.CheckArchives(ctx)
+}
+
+// updateOutdatedArchives fails for a silent agent only if another one is outdated.
+func (e *Eraser) updateOutdatedArchives(ctx context.Context, log erasureLog) error {
+	update := e.beginArchiveUpdate(ctx, log.Erasures)
+	if len(e.listOutdatedAgents(update)) == 0 {
+		return nil
+	}
+	return e.finishArchiveUpdate(ctx, log, update, log.Erasures)
+}
+
+// replaceDamagedList replaces the cluster's list with that of log if it cannot be decoded.
+func (e *Eraser) replaceDamagedList(ctx context.Context, log erasureLog) error {
+	return e.visitRecords(ctx, []string{bulk.ErasuresKey}, func(ctx context.Context, key string, current records.Record) error {
+		isUndecryptable := !current.Version.IsZero() && current.Key == "" && !current.Deleted
+		if !isUndecryptable && bulk.IsDecodable[bulk.Erasures](current.Plaintext) {
+			return nil
+		}
+		value, err := bulk.EncodeState(&log.Erasures)
+		if err == nil {
+			_, err = e.Records.Replace(ctx, current.Version, envelope.Plaintext{Key: key, Writer: e.Identity.ID, Value: value})
+		}
+		return err
 	})
-	return err
 }
 
 // RepeatAfterRecovery is RepeatErasures, unless the log is empty. It then reads no record, because some may await settle.
@@ -82,7 +116,7 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 		defer mutex.Unlock()
 		switch {
 		case !current.Version.Less(log.Tombstones[key]):
-		case isFromLaterBackup(log.Erasures, key, current):
+		case log.isFromLaterBackup(key, current):
 			log.Tombstones[key] = current.Version // After lost disks, the versions have begun again.
 		default:
 			staleKeys = append(staleKeys, key)
@@ -93,10 +127,18 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 }
 
 // isFromLaterBackup reports whether a restore has taken current from a backup that began after every erasure of key.
-func isFromLaterBackup(erasures bulk.Erasures, key string, current records.Record) bool {
-	backupTime := provenance.Decode(bulk.GetPlaintext(current)).BackupTime
-	followsBackup := func(erasure bulk.Erasure) bool { return erasure.FollowsBackup(backupTime) }
-	return backupTime != 0 && !erasures.Select(followsBackup).HasKey(key)
+func (l *erasureLog) isFromLaterBackup(key string, current records.Record) bool {
+	stored := provenance.Decode(bulk.GetPlaintext(current))
+	followedStarts, isLogged := l.BackupErasures[stored.BackupTime]
+	mayFollowBackup := func(erasure bulk.Erasure) bool {
+		if isLogged {
+			return !slices.Contains(followedStarts, erasure.StartedAt)
+		}
+		// An overwrite states its own time instead of the backup's, and no position.
+		hasPosition := stored.BackupPosition != provenance.BackupPosition{}
+		return hasPosition || !erasure.IsFinished() || stored.BackupTime <= erasure.FinishedAt
+	}
+	return stored.BackupTime != 0 && l.Erasures.SelectKey(key).Select(mayFollowBackup).IsEmpty()
 }
 
 // Status describes the erasure of one key or patient.
@@ -115,7 +157,12 @@ func (e *Eraser) ListStatuses(ctx context.Context) ([]Status, error) {
 	if e.LogPath == "" {
 		return nil, ErrNeedsAdministrator
 	}
-	erasures, err := e.ShareErasures(ctx, bulk.Erasures{}, true)
+	log, err := e.loadLog()
+	if err != nil {
+		return nil, err
+	}
+	erasures, err := e.newStore().ReadErasures(ctx)
+	erasures = erasures.Merge(log.Erasures)
 	statuses := []Status{}
 	addStatus := func(status Status, erasure bulk.Erasure) {
 		status.StartedAt = time.UnixMicro(erasure.StartedAt).UTC()

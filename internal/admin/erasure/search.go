@@ -2,12 +2,15 @@ package erasure
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/records"
 )
@@ -27,9 +30,9 @@ type foundKeys struct {
 	stateKeys map[string]bool
 }
 
-func newFoundKeys(request Request) *foundKeys {
+func newFoundKeys(erasures bulk.Erasures) *foundKeys {
 	return &foundKeys{
-		request: request, erasures: request.convertToErasures(bulk.Erasure{}),
+		request: convertToRequest(erasures), erasures: erasures,
 		erasedKeys: map[string]bool{}, stateKeys: map[string]bool{},
 	}
 }
@@ -55,7 +58,7 @@ func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error
 	if e.ScanRecords == nil || e.LogPath == "" {
 		return nil, ErrNeedsAdministrator
 	}
-	found := newFoundKeys(request)
+	found := newFoundKeys(request.convertToErasures(bulk.Erasure{}))
 	err := e.searchArchives(ctx, found, false)
 	if err == nil {
 		err = e.searchServers(ctx, found)
@@ -65,10 +68,17 @@ func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error
 
 // searchArchives precedes searchServers. What an archive stores after it has taken effect, so the servers list that.
 func (e *Eraser) searchArchives(ctx context.Context, found *foundKeys, beginsErasure bool) error {
-	if e.Archives == nil || len(found.request.PatientIDs) == 0 {
+	if e.Archives == nil {
 		return nil
 	}
-	return e.Archives().ScanValues(ctx, beginsErasure, func(value history.ScannedValue) bool {
+	return e.scanArchives(ctx, e.Archives(), found, beginsErasure)
+}
+
+func (e *Eraser) scanArchives(ctx context.Context, archives history.Client, found *foundKeys, beginsErasure bool) error {
+	if len(found.request.PatientIDs) == 0 {
+		return nil
+	}
+	return archives.ScanValues(ctx, beginsErasure, func(value history.ScannedValue) bool {
 		record, err := e.Keyring.OpenInPlace(value.Record, value.ETag, value.Stored, nil)
 		if err != nil || isFence(record) || e.Keyring.GetRecordID(record.Key) != value.Record {
 			return false
@@ -79,13 +89,7 @@ func (e *Eraser) searchArchives(ctx context.Context, found *foundKeys, beginsEra
 }
 
 func (e *Eraser) searchServers(ctx context.Context, found *foundKeys) error {
-	// The scan omits a record that does not decrypt.
-	err := e.visitRecords(ctx, found.request.listKnownKeys(), func(_ context.Context, key string, current records.Record) error {
-		if !current.Version.IsZero() && !isFence(current.Plaintext) {
-			found.addRecord(key)
-		}
-		return nil
-	})
+	err := e.searchKnownKeys(ctx, found) // The scan omits a record that does not decrypt.
 	if err != nil || len(found.request.PatientIDs) == 0 {
 		return err
 	}
@@ -97,4 +101,49 @@ func (e *Eraser) searchServers(ctx context.Context, found *foundKeys) error {
 		}
 		return nil
 	})
+}
+
+func (e *Eraser) searchKnownKeys(ctx context.Context, found *foundKeys) error {
+	return e.visitRecords(ctx, found.request.listKnownKeys(), func(_ context.Context, key string, current records.Record) error {
+		if !current.Version.IsZero() && !isFence(current.Plaintext) {
+			found.addRecord(key)
+		}
+		return nil
+	})
+}
+
+func convertToRequest(erasures bulk.Erasures) Request {
+	return Request{Keys: slices.Sorted(maps.Keys(erasures.Keys)), PatientIDs: slices.Sorted(maps.Keys(erasures.Patients))}
+}
+
+// selectUnfoundTargets returns the targets of f that have no key.
+func (f *foundKeys) selectUnfoundTargets() bulk.Erasures {
+	unfound := f.erasures.Merge(bulk.Erasures{})
+	for key := range f.erasedKeys {
+		delete(unfound.Keys, key)
+		delete(unfound.Patients, erasurelist.ParseChartID(key))
+	}
+	return unfound
+}
+
+// checkTargets refuses a target that may be mistyped, because no command takes an erasure back.
+// It scans the archives and the servers only for the targets that the cheaper searches have not found.
+func (e *Eraser) checkTargets(ctx context.Context, request Request, listed bulk.Erasures) error {
+	if request.AllowsUnknown {
+		return nil
+	}
+	unknown := request.convertToErasures(bulk.Erasure{}).SelectAgainst(listed, isUnlisted)
+	searchArchives := func(ctx context.Context, found *foundKeys) error { return e.searchArchives(ctx, found, false) }
+	for _, search := range []func(context.Context, *foundKeys) error{e.searchKnownKeys, e.searchServers, searchArchives} {
+		found := newFoundKeys(unknown)
+		if err := search(ctx, found); err != nil {
+			return err
+		}
+		unknown = found.selectUnfoundTargets()
+	}
+	if unknown.IsEmpty() {
+		return nil
+	}
+	return fmt.Errorf("no record matches %s, so nothing was erased; correct that, or pass --allow-unknown to bar it from imports and restores for good",
+		strings.Join(formatTargets(unknown), " "))
 }

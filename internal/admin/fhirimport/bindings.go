@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/erasurelist"
 )
 
 // bindingStage applies package identity to every patient of one command, without holding them in memory.
@@ -45,6 +46,7 @@ type bindingStage struct {
 	reassignedCharts map[string]bool
 	// vacatedCharts has the IDs of the charts that a patient leaves in an undo.
 	vacatedCharts map[string]bool
+	departures    map[string][]erasurelist.SourcePatient // by chart ID; see storeDepartures
 }
 
 // verdict is the outcome of decideBindings for one patient.
@@ -84,6 +86,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		leavers:          map[fhir.SourcePatient]*leaver{},
 		reassignedCharts: map[string]bool{},
 		vacatedCharts:    map[string]bool{},
+		departures:       map[string][]erasurelist.SourcePatient{},
 
 		confirmedChartSources: map[string]bool{},
 	}

@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -62,7 +63,13 @@ func (c *Cluster) EraseCharts(
 	}
 	chartShards, err := e.findChartShards(ctx, slices.ContainsFunc(sources, func(s *sourceEraser) bool { return s.state.IsUnfinished }))
 	if err == nil {
-		err = prepare(bulk.ErasedState{ListKeys: slices.Sorted(maps.Keys(e.listKeys)), StateKeys: slices.Sorted(maps.Keys(e.stateKeys))})
+		state := bulk.ErasedState{ListKeys: slices.Sorted(maps.Keys(e.listKeys)), StateKeys: slices.Sorted(maps.Keys(e.stateKeys))}
+		for _, s := range sources {
+			for patient := range s.formerCharts {
+				state.Patients = append(state.Patients, erasurelist.SourcePatient{Source: s.name, IDHash: uint64(patient)})
+			}
+		}
+		err = prepare(state)
 	}
 	// The bindings come last, because a repetition finds the former charts only there.
 	for _, s := range sources {

@@ -28,7 +28,7 @@ type erasureFixture struct {
 	last   testImport // north-3
 }
 
-var patientRequest = erasure.Request{PatientIDs: []string{"0"}}
+var patientRequest = erasure.Request{PatientIDs: []string{"0"}, AllowsUnknown: true}
 
 func newErasureFixture(t *testing.T) erasureFixture {
 	f := erasureFixture{testCluster: newNamedCluster(t, "first")}

@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -147,6 +148,8 @@ func readStateRecord(
 		return current, false, nil // import replaces the first, and reports a conflict for the second
 	case isChartShardKey(key):
 		return current, current.Deleted || !bulk.IsDecodable[chartShard](current.Plaintext), nil
+	case strings.HasPrefix(key, records.DeparturesKeyPrefix) && path == "":
+		return current, current.Deleted || !bulk.IsDecodable[erasurelist.Departures](current.Plaintext), nil
 	case key == registryKey:
 		return current, current.Deleted || !bulk.IsDecodable[registry](current.Plaintext), nil
 	}

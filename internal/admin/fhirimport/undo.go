@@ -104,6 +104,7 @@ func (r *importRun) executeUndo(ctx context.Context) error {
 		r.bindings.setGapMarks,
 		vacateCharts,
 		r.mergeChanges,
+		r.bindings.storeDepartures,
 		r.bindings.revertBindings,
 		r.bindings.updateGapMarks,
 		r.bindings.reportBindingConflicts,

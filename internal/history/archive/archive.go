@@ -4,6 +4,7 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,11 +51,12 @@ type Options struct {
 
 // Archive is safe for concurrent use.
 type Archive struct {
-	options   Options
-	network   Network
-	database  database
-	fetches   chan confirmation
-	startedAt time.Time
+	options    Options
+	network    Network
+	database   database
+	fetches    chan confirmation
+	startedAt  time.Time
+	instanceID string // see history.ErasureState
 
 	mutex      sync.Mutex
 	tally      *tally
@@ -78,8 +80,8 @@ func Open(network Network, options Options) (*Archive, error) {
 	}
 	now := getWallTime()
 	a := &Archive{
-		startedAt: now,
-		options:   options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
+		startedAt: now, instanceID: rand.Text(),
+		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
 		tally: newTally(), coverage: newCoverage(stored, clusterMap, now),
 		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
 	}

@@ -19,13 +19,14 @@ import (
 
 // This file defines the stored form of an archive. Each key starts with one of these bytes.
 const (
-	stateTable       = 'a' // -> storedState
-	erasureTimeTable = 'b' // -> the time of the latest erasure
-	erasureTable     = 'e' // record -> the ETag below which its values are erased, and its generation at that time
-	factTable        = 'f' // record, ETag, factKind, client ID -> time
-	commitTable      = 't' // time, record, ETag -> an epoch that had begun before the Commit
-	valueTable       = 'v' // record, ETag -> envelope
-	activityTable    = 'x' // see activity_index.go
+	stateTable         = 'a' // -> storedState
+	erasureTimeTable   = 'b' // -> the time of the latest erasure
+	erasureDigestTable = 'd' // -> history.ErasureState.Digest
+	erasureTable       = 'e' // record -> the ETag below which its values are erased, and its generation at that time
+	factTable          = 'f' // record, ETag, factKind, client ID -> time, and for a Commit the epoch of commitTable, unless the key is older
+	commitTable        = 't' // time, record, ETag -> an epoch that had begun before the Commit
+	valueTable         = 'v' // record, ETag -> envelope
+	activityTable      = 'x' // see activity_index.go
 
 	formatVersion = 2
 
@@ -160,10 +161,12 @@ func (d database) addFacts(confirmed []confirmation, now time.Time) error {
 	defer batch.Close()
 	for _, c := range confirmed {
 		key := append(encodeFactKey(c.versionID, c.kind), c.clientID...)
-		_ = batch.Set(key, binary.BigEndian.AppendUint64(nil, c.unixNano), nil) // Only an indexed batch can fail.
+		value := binary.BigEndian.AppendUint64(nil, c.unixNano)
 		if c.kind == factCommitted {
+			value = binary.BigEndian.AppendUint64(value, c.notBefore.Epoch)
 			_ = batch.Set(appendETag(append(encodeCommitTime(now), c.record[:]...), c.etag), binary.BigEndian.AppendUint64(nil, c.notBefore.Epoch), nil)
 		}
+		_ = batch.Set(key, value, nil) // Only an indexed batch can fail.
 	}
 	return batch.Commit(pebble.NoSync)
 }
@@ -215,6 +218,9 @@ func (d database) deleteKeys(start, end []byte) error {
 
 // readPage fills in the entries of the answer to query.
 func (d database) readPage(query history.Query) (page history.Page, err error) {
+	if page.ErasureDigest, err = d.readErasureDigest(); err != nil {
+		return page, err
+	}
 	erasedBelow, err := d.readErasure(query.Record)
 	if err != nil {
 		return page, err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,29 +89,63 @@ func (d database) isExcludedByErasure(id versionID, notBefore time.Time) (bool, 
 	return commit == nil, err
 }
 
-// deleteValues marks each version but erasure.Below as erased. The marks outlast a later erasure
+// isSpared reports whether erasure leaves the version with etag.
+func (d database) isSpared(erasure history.Erasure, etag wire.Version) (bool, error) {
+	order := bytes.Compare(appendETag(nil, etag), appendETag(nil, erasure.Below))
+	if order <= 0 || !erasure.KeepsLaterVersions {
+		return order == 0, nil
+	}
+	// The ETags that take effect within a generation never fall, so such a version has followed the tombstone.
+	commit, err := d.readKey(encodeFactKey(versionID{erasure.Record, etag}, factCommitted))
+	var epoch uint64
+	if len(commit) >= 16 {
+		epoch = binary.BigEndian.Uint64(commit[8:])
+	}
+	return commit != nil && epoch >= d.getGeneration(erasure.Record), err
+}
+
+// visitErasedVersions calls visit for each key of table, which is factTable or valueTable, that erasure does not spare.
+func (d database) visitErasedVersions(table byte, erasure history.Erasure, visit func(versionID) error) error {
+	start, end := getRecordRange(table, erasure.Record)
+	keys, err := d.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	for keys.First(); keys.Valid() && err == nil; keys.Next() {
+		id := decodeVersionKey(keys.Key())
+		var isSpared bool
+		if isSpared, err = d.isSpared(erasure, id.etag); err == nil && !isSpared {
+			err = visit(id)
+		}
+	}
+	return errors.Join(err, keys.Close())
+}
+
+// deleteValues marks each version that erasure does not spare. The marks outlast a later erasure
 // with a lower tombstone, which follows a recovery from lost disks.
 func (d database) deleteValues(erasure history.Erasure) error {
 	d.erasures.mutex.Lock()
 	defer d.erasures.mutex.Unlock()
 	d.erasures.records[erasure.Record] = true
-	kept := encodeVersionKey(valueTable, versionID{erasure.Record, erasure.Below})
-	start, end := getRecordRange(factTable, erasure.Record)
-	facts, err := d.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return err
-	}
-	for facts.First(); facts.Valid() && err == nil; facts.Next() {
-		if !bytes.Equal(facts.Key()[1:versionKeyBytes], kept[1:]) {
-			err = d.Set(encodeFactKey(decodeVersionKey(facts.Key()), factErased), []byte{1}, pebble.NoSync)
-		}
-	}
 	erasedBelow := binary.BigEndian.AppendUint64(appendETag(nil, erasure.Below), d.getGeneration(erasure.Record))
-	start, end = getRecordRange(valueTable, erasure.Record)
-	return errors.Join(err, facts.Close(),
+	return errors.Join(
+		d.visitErasedVersions(factTable, erasure, func(id versionID) error {
+			return d.Set(encodeFactKey(id, factErased), []byte{1}, pebble.NoSync)
+		}),
 		d.Set(encodeRecordKey(erasureTable, erasure.Record), erasedBelow, pebble.NoSync),
-		d.deleteKeys(start, kept),
-		d.deleteKeys(append(slices.Clip(kept), 0), end))
+		d.visitErasedVersions(valueTable, erasure, func(id versionID) error {
+			return d.Delete(encodeVersionKey(valueTable, id), pebble.NoSync)
+		}))
+}
+
+func (d database) readErasureDigest() (digest wire.RecordID, err error) {
+	encoded, err := d.readKey([]byte{erasureDigestTable})
+	copy(digest[:], encoded)
+	return digest, err
+}
+
+func (d database) saveErasureDigest(digest wire.RecordID) error {
+	return errors.Join(d.Set([]byte{erasureDigestTable}, digest[:], pebble.NoSync), d.Flush())
 }
 
 // compactValues makes deleteValues durable, and rewrites the files that have held those values.

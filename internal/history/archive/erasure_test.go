@@ -119,3 +119,34 @@ func TestWriteBelowAnErasureIsKeptAfterARecovery(t *testing.T) {
 	a.readJournals(allMembers)
 	a.checkValues(testRecord, tombstone, restored)
 }
+
+func TestLateErasureSparesOnlyVersionsThatHaveFollowedItsTombstone(t *testing.T) {
+	g := newTestGroup(t)
+	a := g.openArchive()
+	g.writeValue(testRecord, 8) // The recovery loses it.
+	a.readJournals(allMembers)
+	g.beginGeneration()
+	a.readJournals(allMembers)
+	g.writeValue(testRecord, 1)
+	g.storeValue(allMembers[:3], testRecord, 9)
+	tombstone, later := g.writeValue(testRecord, 2), g.writeValue(testRecord, 3)
+	a.readJournals(allMembers)
+	g.check(a.eraseValues(t.Context(), []history.Erasure{{Record: testRecord, Below: tombstone, KeepsLaterVersions: true}}))
+	a.checkValues(testRecord, later, tombstone)
+}
+
+func TestErasureDigestIsStoredOnlyByTheProcessThatHasErased(t *testing.T) {
+	g := newTestGroup(t)
+	a := g.openArchive()
+	state, err := a.ExchangeErasureState(history.ErasureState{})
+	g.check(err)
+	state.Digest = wire.RecordID{7}
+	restarted := a.restartAfterKill()
+	if _, err := restarted.ExchangeErasureState(state); err == nil || restarted.queryRecord(testRecord).ErasureDigest == state.Digest {
+		t.Errorf("another process has accepted the digest, error %v", err)
+	}
+	_, err = a.ExchangeErasureState(state)
+	if digest := a.restartAfterKill().queryRecord(testRecord).ErasureDigest; err != nil || digest != state.Digest {
+		t.Errorf("after a kill the digest is %v, error %v; expected %v", digest, err, state.Digest)
+	}
+}

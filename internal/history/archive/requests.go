@@ -80,6 +80,20 @@ func (a *Archive) eraseValues(ctx context.Context, erasures []history.Erasure) e
 	return a.database.compactValues(ctx, erasures)
 }
 
+// ExchangeErasureState answers a request at history.ErasureStatePath.
+func (a *Archive) ExchangeErasureState(request history.ErasureState) (history.ErasureState, error) {
+	if request.InstanceID != "" {
+		if request.InstanceID != a.instanceID {
+			return history.ErasureState{}, errors.New("the archive has restarted during the erasure")
+		}
+		if err := a.database.saveErasureDigest(request.Digest); err != nil {
+			return history.ErasureState{}, err
+		}
+	}
+	digest, err := a.database.readErasureDigest()
+	return history.ErasureState{InstanceID: a.instanceID, Digest: digest}, err
+}
+
 // ScanValues returns one value of each record, from which the administrator can tell its key.
 func (a *Archive) ScanValues(ctx context.Context, query history.ScanQuery) (history.ScanPage, error) {
 	if query.BeginsErasure {

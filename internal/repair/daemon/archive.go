@@ -27,6 +27,10 @@ func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
 	scanValues := func(ctx context.Context, _ string, query history.ScanQuery) (any, error) {
 		return d.archive.ScanValues(ctx, query)
 	}
+	exchangeErasureState := func(_ context.Context, _ string, request history.ErasureState) (any, error) {
+		return d.archive.ExchangeErasureState(request)
+	}
+	mux.Handle("POST "+history.ErasureStatePath, newArchiveHandler(d, exchangeErasureState, pki.RoleAdmin))
 	mux.Handle("POST "+history.ScanPath, newArchiveHandler(d, scanValues, pki.RoleAdmin))
 	mux.Handle("POST "+history.ActivityPath, newArchiveHandler(d, listActivity, pki.RoleAdmin))
 	mux.Handle("POST "+history.QueryPath, newArchiveHandler(d, queryArchive, pki.RoleClient))
@@ -43,13 +47,13 @@ func newArchiveHandler[Input any](
 			http.Error(writer, fmt.Sprintf("the certificate has role %s, expected %s", caller.Role, role), http.StatusForbidden)
 			return
 		}
-		if d.archive == nil {
-			writer.WriteHeader(http.StatusNoContent)
-			return
-		}
 		var input Input
 		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxArchiveRequestBytes)).Decode(&input); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		if d.archive == nil { // A reply before the end of the request could reset the connection.
+			writer.WriteHeader(http.StatusNoContent)
 			return
 		}
 		// This agent may have been stopped or cut off during a revocation, which only the servers confirm.

@@ -1,0 +1,68 @@
+package erasure
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/erasurelist"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// addFormerLists has the archives destroy the values from before patients left their former charts. stateKeys are all of
+// import's own records. The log gets the lists before those records lose the patients, so a repetition still knows them.
+func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, patients []erasurelist.SourcePatient, stateKeys map[string]bool) error {
+	isErased := func(patient erasurelist.SourcePatient) bool { return slices.Contains(patients, patient) }
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(stateKeys)), func(key string) bool {
+		return len(patients) == 0 || !strings.HasPrefix(key, records.DeparturesKeyPrefix)
+	})
+	var mutex sync.Mutex
+	found, changedKeys := map[string]erasurelist.Departure{}, map[string]bool{}
+	err := e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
+		departures, _, _ := bulk.DecodeState[erasurelist.Departures](current.Plaintext) // A damaged record names no patient.
+		mutex.Lock()
+		defer mutex.Unlock()
+		for listKey, departure := range departures.Lists {
+			if slices.ContainsFunc(departure.Patients, isErased) {
+				found[listKey] = departure
+				changedKeys[key] = true
+			}
+		}
+		return nil
+	})
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	if log.FormerLists == nil {
+		log.FormerLists = map[string]wire.Version{}
+	}
+	err = e.visitRecords(ctx, slices.Collect(maps.Keys(found)), func(_ context.Context, key string, current records.Record) error {
+		first := found[key].ETag.ConvertToVersion()
+		if found[key].ClusterID != e.ClusterID || current.Version.Less(first) { // The versions have begun again since.
+			first = current.Version
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		log.FormerLists[key] = first
+		return nil
+	})
+	if err == nil {
+		err = e.addPendingKeys(log, slices.Collect(maps.Keys(found)))
+	}
+	for key := range changedKeys {
+		if err == nil {
+			err = bulk.UpdateState(ctx, e.newStore(), key, func(departures *erasurelist.Departures) error {
+				for listKey, departure := range departures.Lists {
+					departure.Patients = slices.DeleteFunc(departure.Patients, isErased)
+					departures.Lists[listKey] = departure
+				}
+				return nil
+			})
+		}
+	}
+	return err
+}

@@ -1,0 +1,205 @@
+package erasure
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file has what a restore needs of the erasures. An erasure that another cluster has finished
+// is unfinished in this one, until a restore of that cluster's backup has adopted it.
+
+// Backup describes the source of a restore.
+type Backup struct {
+	ClusterID string
+	StartedAt int64 // in Unix microseconds
+	Erasures  bulk.Erasures
+	// LogPath, unless empty, is that of the exported cluster's own log.
+	LogPath string
+}
+
+// FindSourceLog returns Backup.LogPath for a backup of another cluster, whose secrets are at secretsPath. It returns
+// an error unless that file is still beside the cluster's admin.toml, or its log has been copied to ownLogPath.
+func FindSourceLog(clusterID, secretsPath, ownLogPath string) (string, error) {
+	if admin, err := config.LoadClient(filepath.Join(filepath.Dir(secretsPath), provision.AdminConfigFileName)); err == nil {
+		if path := GetLogPath(admin); path != "" && isSameFile(admin.SecretsFile, secretsPath) {
+			log, err := readLog(path)
+			_, directoryErr := os.Stat(filepath.Dir(path))
+			isUnused := log.ClusterID == "" && directoryErr == nil && !isSameFile(filepath.Dir(path), filepath.Dir(ownLogPath))
+			if err == nil && (isUnused || log.ClusterID == clusterID) {
+				return path, nil
+			}
+		}
+	}
+	own, err := readLog(ownLogPath)
+	if err != nil || own.ClusterID == clusterID || slices.Contains(own.FormerClusterIDs, clusterID) {
+		return "", err
+	}
+	return "", fmt.Errorf("the backup is from another cluster, and cannot know the erasures that followed it, so no record was written; "+
+		"copy that cluster's admin/%s to this administrator's directory, or pass --no-erasure-log if it has none", logName)
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// ShareErasures adds the erasures of the log and of backup to the cluster's list, unless isDryRun.
+// It returns those whose data backup may have.
+func (e *Eraser) ShareErasures(ctx context.Context, backup Backup, isDryRun bool) (bulk.Erasures, error) {
+	log, unlock, err := e.lockLog(ctx)
+	defer unlock()
+	if err != nil {
+		return bulk.Erasures{}, err
+	}
+	sourceLog, err := readLog(backup.LogPath)
+	if err != nil {
+		return bulk.Erasures{}, err
+	}
+	log.addForeignLog(sourceLog)
+	if backup.ClusterID == e.ClusterID {
+		log.Erasures = log.Erasures.Merge(backup.Erasures)
+	} else {
+		log.addForeignErasures(backup.Erasures)
+	}
+	store := e.newStore()
+	store.IsDryRun = isDryRun
+	if log.Erasures, err = store.MergeErasures(ctx, log.Erasures); err != nil || log.Erasures.IsEmpty() {
+		return bulk.Erasures{}, err
+	}
+	later := log.Erasures.SelectAfterBackup(backup.Erasures, backup.StartedAt)
+	if isDryRun {
+		return later, nil
+	}
+	var followedStarts []int64
+	for _, erasure := range log.Erasures.SelectAgainst(later, isUnlisted).ListErasures() {
+		followedStarts = append(followedStarts, erasure.StartedAt)
+	}
+	if log.BackupErasures == nil {
+		log.BackupErasures = map[int64][]int64{}
+	}
+	log.BackupErasures[backup.StartedAt] = slices.Compact(slices.Sorted(slices.Values(followedStarts)))
+	return later, e.saveLog(log)
+}
+
+// isUnlisted is a condition for SelectAgainst.
+func isUnlisted(_, other bulk.Erasure) bool { return other == bulk.Erasure{} }
+
+// ErrUnadopted means that a restore has left another cluster's erasure unfinished.
+var ErrUnadopted = errors.New("the exported cluster has erased records that have other values here")
+
+// AdoptErasures follows the last record of a restore. It executes the erasures that only other clusters have finished.
+// It deletes only unchanged copies from the backups of backup's cluster, so a target with any other value stays unfinished.
+func (e *Eraser) AdoptErasures(ctx context.Context, backup Backup) error {
+	if backup.ClusterID == e.ClusterID || e.LogPath == "" || e.ScanRecords == nil {
+		return nil
+	}
+	log, unlock, err := e.lockLog(ctx)
+	defer unlock()
+	if err != nil {
+		return err
+	}
+	if log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures); err != nil {
+		return err
+	}
+	pending := log.Erasures.SelectUnfinished().SelectAgainst(log.Foreign, func(own, foreign bulk.Erasure) bool {
+		return own.StartedAt == foreign.StartedAt
+	})
+	if pending.IsEmpty() {
+		return nil
+	}
+	update := e.beginArchiveUpdate(ctx, log.Erasures)
+	found := newFoundKeys(pending)
+	if err := errors.Join(update.err, e.searchArchives(ctx, found, true), e.searchServers(ctx, found)); err != nil {
+		return fmt.Errorf("repeat the erasures of the exported cluster: %w", err)
+	}
+	a := &adoption{Eraser: e, log: &log, source: provenance.NewBackupPosition(backup.ClusterID, 1, wire.Version{})}
+	adopted, err := a.selectUneditedTargets(ctx, pending, found.listErasedKeys())
+	if err != nil {
+		return err
+	}
+	deleteRecords := func(state bulk.ErasedState) error {
+		if err := e.addStateKeys(ctx, &log, state, found); err != nil {
+			return err
+		}
+		return a.deleteCopies(ctx, adopted, found.listErasedKeys())
+	}
+	if _, err := e.destroyData(ctx, &log, adopted, deleteRecords, true); err != nil {
+		return err
+	}
+	if err := e.finishErasures(ctx, &log, update, adopted); err != nil {
+		return err
+	}
+	if edited := pending.SelectAgainst(adopted, isUnlisted); !edited.IsEmpty() {
+		return fmt.Errorf(`%w; "maskstore erase %s" destroys them`, ErrUnadopted, strings.Join(formatTargets(edited), " "))
+	}
+	return nil
+}
+
+// adoption is one call of AdoptErasures.
+type adoption struct {
+	*Eraser
+	source provenance.BackupPosition // names only the exported cluster
+	log    *erasureLog
+}
+
+// classifyRecord says whether current is erased data from a backup of the exported cluster, or any other value that may be erased data.
+func (a *adoption) classifyRecord(key string, current records.Record) (isErasedCopy, isEdited bool) {
+	if !current.Exists() || a.log.isFromLaterBackup(key, current) {
+		return false, false
+	}
+	stored := provenance.Decode(bulk.GetPlaintext(current))
+	isCopy := stored.BackupTime != 0 && stored.BackupPosition.HasSameCluster(a.source)
+	return isCopy, !isCopy
+}
+
+func (a *adoption) selectUneditedTargets(ctx context.Context, pending bulk.Erasures, keys []string) (bulk.Erasures, error) {
+	edited := newFoundKeys(pending)
+	err := a.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
+		if _, isEdited := a.classifyRecord(key, current); isEdited {
+			edited.addRecord(key)
+		}
+		return nil
+	})
+	return edited.selectUnfoundTargets(), err
+}
+
+// deleteCopies logs a version for each key of adopted, below which the archives keep no value.
+func (a *adoption) deleteCopies(ctx context.Context, adopted bulk.Erasures, foundKeys []string) error {
+	keys := slices.AppendSeq(slices.DeleteFunc(foundKeys, func(key string) bool { return !adopted.HasKey(key) }), maps.Keys(adopted.Keys))
+	for patientID := range adopted.Patients {
+		keys = append(keys, chart.FormatKey(patientID, "Patient"))
+	}
+	return a.deleteRecords(ctx, a.log, keys, func(ctx context.Context, key string, current records.Record) (wire.Version, error) {
+		isErasedCopy, isEdited := a.classifyRecord(key, current)
+		if isEdited {
+			return wire.Version{}, fmt.Errorf("%w: a client has written meanwhile; run the command again", records.ErrConflict)
+		}
+		if !isErasedCopy {
+			return current.Version, nil
+		}
+		// The tombstone counts as a copy too, so that a backup with new data under the key replaces it.
+		stored := provenance.Decode(bulk.GetPlaintext(current))
+		copied := provenance.Provenance{Origin: provenance.Origin{BackupTime: stored.BackupTime}, BackupPosition: stored.BackupPosition}
+		if chart.IsPatientKey(key) && adopted.HasChartKey(key) {
+			copied.AddListTypes(envelope.FindListTypes(chart.NewErasedProvenance()))
+		}
+		tombstone := copied.AttachToSuccessor(envelope.Plaintext{Key: key, Writer: a.Identity.ID, Deleted: true}, current.Version)
+		return a.Records.Replace(ctx, current.Version, tombstone)
+	})
+}

@@ -1,0 +1,83 @@
+package fhirimport
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/erasurelist"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file records that a patient has left a chart, so that no client reads the patient in that chart's history.
+
+// addDeparture notes that patient leaves the chart with chartID. The caller holds s.stageMutex, or runs alone.
+func (s *bindingStage) addDeparture(chartID string, patient fhir.SourcePatient) {
+	if !s.erasures.HasPatient(chartID) {
+		s.departures[chartID] = append(s.departures[chartID], erasurelist.SourcePatient{Source: s.source.Name, IDHash: uint64(patient)})
+	}
+}
+
+// storeDepartures follows the removal of the entries. It precedes the release of the bindings,
+// because only those show a repeated command which charts the patients have left.
+func (s *bindingStage) storeDepartures(ctx context.Context) error {
+	if len(s.departures) == 0 || s.options.IsDryRun {
+		return nil
+	}
+	listKeys := map[string][]string{} // by chart ID; a source keeps the ledger of each list that it has ever written
+	err := visitShards(ctx, s.options.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
+		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.source.Name, shard))
+		s.stageMutex.Lock()
+		defer s.stageMutex.Unlock()
+		for key := range stored.Ledgers {
+			if chartID := chart.ParsePatientID(key); len(s.departures[chartID]) > 0 {
+				listKeys[chartID] = append(listKeys[chartID], key)
+			}
+		}
+		return encodedBytes, err
+	})
+	if err != nil {
+		return err
+	}
+	return bulk.RunTasks(ctx, s.options.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
+		for _, chartID := range slices.Sorted(maps.Keys(listKeys)) {
+			err := submit(bulk.Task{Run: func(ctx context.Context) error { return s.storeChartDepartures(ctx, chartID, listKeys[chartID]) }})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *bindingStage) storeChartDepartures(ctx context.Context, chartID string, listKeys []string) error {
+	etags := map[string]erasurelist.ETag{}
+	for _, key := range listKeys {
+		list, err := s.store.ReadIfDecryptable(ctx, key)
+		if err != nil {
+			return err
+		}
+		etags[key] = erasurelist.NewETag(list.Version)
+	}
+	return s.store.UpdateRecord(ctx, records.DeparturesKeyPrefix+chartID, func(current records.Record) (next envelope.Plaintext, err error) {
+		departures, _, _ := bulk.DecodeState[erasurelist.Departures](current.Plaintext) // A damaged record must not stop the command.
+		if departures.Lists == nil {
+			departures.Lists = map[string]erasurelist.Departure{}
+		}
+		for key, etag := range etags {
+			patients := departures.Lists[key].Patients
+			for _, patient := range s.departures[chartID] {
+				if !slices.Contains(patients, patient) {
+					patients = append(patients, patient)
+				}
+			}
+			departures.Lists[key] = erasurelist.Departure{ClusterID: s.ClusterID, ETag: etag, Patients: patients}
+		}
+		next.Value, err = bulk.EncodeState(&departures)
+		return next, err
+	})
+}

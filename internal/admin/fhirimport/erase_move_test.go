@@ -1,0 +1,48 @@
+package fhirimport
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/erasure"
+)
+
+// 0.6 restore-3
+func TestRestoreAdoptsAnotherClustersErasureUnlessTheTargetHasAnEdit(t *testing.T) {
+	for _, isEdited := range []bool{false, true} {
+		f := newErasureFixture(t)
+		target := newNamedCluster(t, "second")
+		eraser := target.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
+		restorer := backup.Cluster{
+			Cluster: target.Connection, Ledgers: target.Cluster, ErasureLogPath: eraser.LogPath, SourceLogPath: f.eraser.LogPath,
+		}
+		first := f.beginBackup().Finish()
+		_, err := restorer.Restore(t.Context(), first, backup.RestoreOptions{})
+		requireNoError(t, err)
+		if isEdited {
+			target.Memory.EditValue("Patient/0/note", true, func([]byte) []byte { return []byte("edited") })
+		}
+		f.erasePatient()
+		_, err = restorer.Restore(t.Context(), first, backup.RestoreOptions{})
+		statuses, statusErr := eraser.ListStatuses(t.Context())
+		requireNoError(t, statusErr)
+		if isEdited {
+			if !errors.Is(err, erasure.ErrUnadopted) || erasure.CheckFinished(statuses) == nil || !target.Memory.Records["Patient/0/note"].Exists() {
+				t.Errorf("error = %v, and the statuses are %v; expected ErrUnadopted, an unfinished erasure and the edit", err, statuses)
+			}
+			continue
+		}
+		requireNoError(t, errors.Join(err, erasure.CheckFinished(statuses)))
+		target.checkErased()
+
+		f.Memory.EditValue("Patient/0/note", true, func([]byte) []byte { return []byte("written again") })
+		time.Sleep(time.Millisecond) // The backups of this fixture are ordered by their times.
+		_, err = restorer.Restore(t.Context(), f.beginBackup().Finish(), backup.RestoreOptions{})
+		if value := target.Memory.Records["Patient/0/note"].Value; err != nil || string(value) != "written again" {
+			t.Errorf("the note is %q, error %v; expected the value from after the erasure", value, err)
+		}
+	}
+}

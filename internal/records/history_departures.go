@@ -1,0 +1,73 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/erasurelist"
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/stateformat"
+)
+
+// This file keeps a chart's history from showing a patient who has left that chart (journal/departures.md).
+
+// DeparturesKeyPrefix and a chart's ID form the key of the record that holds its erasurelist.Departures.
+const DeparturesKeyPrefix = ReservedKeyPrefix + "departures-"
+
+var errDeparted = fmt.Errorf("%w for this caller: it may be about a patient who has left the chart, so only the administrator reads it",
+	ErrVersionNotKept)
+
+// departureLoader returns the same result at each call, so all its calls have the same chartID.
+type departureLoader func(chartID string) (erasurelist.Departures, error)
+
+func (s *Store) newDepartureLoader(ctx context.Context, limit *MemoryLimit) departureLoader {
+	var once sync.Once
+	var departures erasurelist.Departures
+	var err error
+	return func(chartID string) (erasurelist.Departures, error) {
+		once.Do(func() { departures, err = s.readDepartures(ctx, chartID, limit) })
+		return departures, err
+	}
+}
+
+// readDepartures returns errDeparted for a damaged record, which may have named any version.
+func (s *Store) readDepartures(ctx context.Context, chartID string, limit *MemoryLimit) (departures erasurelist.Departures, err error) {
+	record, err := s.ReadWithLimit(ctx, DeparturesKeyPrefix+chartID, limit)
+	if errors.Is(err, ErrUndecryptable) {
+		return departures, errDeparted
+	}
+	if err != nil || !record.Exists() {
+		return departures, err
+	}
+	if _, err := stateformat.DecodeValue(record.Value, departures.DecodeStored); err != nil {
+		return departures, errDeparted
+	}
+	return departures, nil
+}
+
+// checkDepartures returns errDeparted unless record, which is the value of archived, has followed every departure from its list.
+func (s *Store) checkDepartures(record Record, archived history.Entry, loadDepartures departureLoader) error {
+	chartID := erasurelist.ParseChartID(record.Key)
+	if chartID == "" || s.coordinator.Identity().Role == pki.RoleAdmin {
+		return nil
+	}
+	departures, err := loadDepartures(chartID)
+	departure, hasDeparture := departures.Lists[record.Key]
+	if err != nil || !hasDeparture {
+		return err
+	}
+	first := departure.ETag.ConvertToVersion()
+	// A failed write can have any ETag.
+	hasFollowed := archived.ETag == first || (first.Less(archived.ETag) && archived.IsCommitted)
+	if departure.ClusterID != s.coordinator.Map().ClusterID { // Only a restore can have brought those entries here.
+		hasFollowed = provenance.Decode(record.Plaintext).BackupTime == 0
+	}
+	if !hasFollowed {
+		return errDeparted
+	}
+	return nil
+}

@@ -1,0 +1,18 @@
+# A chart's history withholds a patient who has left it
+
+**Rule.** When a source's patient leaves a chart, import records the next version of each list that this source has written there. Only the administrator reads the earlier values.
+
+The record is `maskstore/import/departures-ID`. Import writes it after it has removed the entries, and before it releases the binding, so a repeated command writes it too. `openArchivedVersion` reads it once for each call under `Patient/`.
+It names the patients by source and hash. The erasure of such a patient has the archives destroy the withheld values, and removes that name.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where is the boundary kept? | In a record of the chart | A mark in each list's provenance: every write, restore and revert must keep it, and a list whose entries left earlier gets no write. |
+| Which later versions are served? | The recorded one, and higher ones with a Commit | All higher ones: a failed write can have any ETag. |
+| Does the administrator read them? | Yes | No: a breached client could forge the record, and so prevent a `revert`. |
+| What holds in a cluster that a backup has filled? | Those lists' restored values are withheld. | The versions, which are another cluster's. |
+
+**Cost.** A departure reads the source's ledger once more, and each of its lists in the chart, and writes one record for each chart. A client's history call under `Patient/` reads one more record.
+The withheld values include those that were only about the chart's own patient. `content` has the new value `withheld`.
+
+**Not covered.** Departures under an earlier release have no record. A recovery without a restore can lose the record, and it withholds a list's new versions until they exceed the recorded one.

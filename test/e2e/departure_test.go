@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pickett.example/maskstore"
+)
+
+// 0.6 user-3, user-4
+func TestHistoryOfAChartWithholdsAPatientWhoHasLeftIt(t *testing.T) {
+	for name, departure := range map[string][]string{
+		"undo":   {"import", "undo", "south-1"},
+		"unbind": {"import", "unbind", "--source", "south", "7"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, f := startArchivedCluster(t)
+			writeFile := func(name, text string) string {
+				path := filepath.Join(t.TempDir(), name)
+				requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+				return path
+			}
+			const ownKey, formerKey = "Patient/3/AllergyIntolerance", "Patient/3/Condition"
+			ownExport := `{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
+			c.cli.requireExit(0, "import", "--source", "north", writeFile("north.ndjson", ownExport))
+			f.readWholeHistory(ownKey)
+			f.putArchivedValue(ownKey, "edited")
+			importCondition := func(id, chartID string) {
+				exportPath := writeFile("south.ndjson",
+					`{"resourceType":"Condition","id":"`+id+`","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`)
+				patientMap := writeFile("map.csv", "source_id,patient_id\n7,"+chartID+"\n")
+				// After an unbinding, the patient is out of date, which is the exit code 6.
+				imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap", "--patient-map", patientMap, exportPath)
+				requireSubstrings(t, imported.stdout, "1 added")
+			}
+			importCondition("first", "3")
+			wrong := f.readWholeHistory(formerKey).Entries[0].Version
+			c.cli.requireExit(0, departure...)
+
+			if record, err := c.client.GetVersion(t.Context(), formerKey, wrong); !errors.Is(err, maskstore.ErrVersionNotKept) {
+				t.Errorf("a client has read %q, error %v; expected ErrVersionNotKept", record.Value, err)
+			}
+			if entries := f.readWholeHistory(formerKey).Entries; entries[len(entries)-1].Content != maskstore.ContentWithheld {
+				t.Errorf("the history is %+v, expected a withheld first value", entries)
+			}
+			if count := f.countEarlierValues(ownKey); count != 1 {
+				t.Errorf("a list of another source has %d earlier values, expected 1", count)
+			}
+			requireSubstrings(t, c.cli.requireExit(0, "get", "--version", wrong.String(), formerKey).stdout, "secret")
+
+			importCondition("second", "9")
+			f.putArchivedValue(formerKey, "current")
+			c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
+			c.cli.requireExit(1, "get", "--version", wrong.String(), formerKey)
+			c.cli.requireValue(formerKey, "current")
+			if count := f.countEarlierValues(ownKey); count != 1 {
+				t.Errorf("after the erasure, a list of another source has %d earlier values, expected 1", count)
+			}
+		})
+	}
+}
