@@ -86,7 +86,7 @@ func newList(name ListName, bundle *fhir.Bundle, isIncomplete bool) (*List, erro
 			l.entriesByIdentity[identity] = append(l.entriesByIdentity[identity], e)
 		}
 	}
-	l.replacedVersions = parseReplacedVersions(bundle)
+	l.replacedVersions = keepLatestVersions(bundle.GetExtensionValues(replacedVersionsURL))
 	l.assignIDs()
 	return l, nil
 }

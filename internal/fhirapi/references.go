@@ -58,9 +58,9 @@ func (l *List) convertToServed(e *entry, reference string) string {
 	case strings.HasPrefix(identity, ownBaseURL+"/"):
 		return strings.TrimPrefix(reference, ownBaseURL+"/")
 	case identity == "":
-		if entries := l.findEntriesByName(target.Name); len(entries) == 1 {
+		if entries := l.findEntriesByName(target.Name); len(entries) == 1 && entries[0] != nil {
 			return targetType + "/" + entries[0].id
-		} else if len(entries) > 1 {
+		} else if len(entries) > 0 {
 			return "" // Nothing says which of them is meant, so the reference must not resolve.
 		}
 		identity = string(target.Name)
@@ -77,12 +77,18 @@ func hasServedID(resourceType string) bool {
 	return resourceType != patientType && fhir.MayBeListed(resourceType)
 }
 
-// findEntriesByName builds its index on first use, because only an entry without a base URL needs it.
+// findEntriesByName returns nil for each candidate that the list no longer has.
+// It builds its index on first use, because only an entry without a base URL needs it.
 func (l *List) findEntriesByName(name fhir.Name) []*entry {
 	if l.entriesByName == nil {
 		l.entriesByName = map[fhir.Name][]*entry{}
 		for _, e := range l.entries {
 			l.entriesByName[e.getName()] = append(l.entriesByName[e.getName()], e)
+		}
+		for _, fullURL := range l.bundle.ListCandidateURLs() {
+			if removedName := fhir.ParseReference(fullURL).Name; l.entriesByIdentity[fullURL] == nil {
+				l.entriesByName[removedName] = append(l.entriesByName[removedName], nil)
+			}
 		}
 	}
 	return l.entriesByName[name]

@@ -1,21 +1,13 @@
 package fhirapi
 
-import (
-	"slices"
-	"strings"
-
-	"github.com/go-json-experiment/json/jsontext"
-
-	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/rawjson"
-)
+import "slices"
 
 // A version is a hash of its resource, so it would return with an earlier resource that an import or a client of the
 // records puts back, and a late copy of an update would match it again. So the Bundle lists the versions that updates have replaced.
 
 const (
-	// replacedVersionsURL names that extension of the Bundle's meta. Its valueString has the
-	// versions, oldest first, with spaces between them. It is part of the stored format.
+	// replacedVersionsURL names that extension of the Bundle's meta. It has the oldest
+	// version first, and is part of the stored format.
 	replacedVersionsURL     = "urn:maskstore:replaced-versions"
 	maxReplacedVersionCount = 256
 )
@@ -29,31 +21,11 @@ func (l *List) getVersionID(e *entry) string {
 	return versionID
 }
 
-func isReplacedVersionsExtension(extension jsontext.Value) bool {
-	return rawjson.SplitObject(extension).GetString("url") == replacedVersionsURL
-}
-
-func parseReplacedVersions(bundle *fhir.Bundle) []string {
-	extensions := bundle.GetMeta().CollectValues("extension")
-	index := slices.IndexFunc(extensions, isReplacedVersionsExtension)
-	if index < 0 {
-		return nil
-	}
-	return keepLatestVersions(strings.Fields(rawjson.SplitObject(extensions[index]).GetString("valueString")))
-}
-
 func keepLatestVersions(versionIDs []string) []string {
 	return versionIDs[max(0, len(versionIDs)-maxReplacedVersionCount):]
 }
 
 // addReplacedVersion changes only the Bundle of l.
 func (l *List) addReplacedVersion(versionID string) {
-	versionIDs := keepLatestVersions(slices.Concat(l.replacedVersions, []string{versionID}))
-	var extension rawjson.Object
-	extension.SetValue("url", rawjson.QuoteString(replacedVersionsURL))
-	extension.SetValue("valueString", rawjson.QuoteString(strings.Join(versionIDs, " ")))
-	meta := l.bundle.GetMeta()
-	extensions := slices.DeleteFunc(meta.CollectValues("extension"), isReplacedVersionsExtension)
-	meta.SetValue("extension", rawjson.JoinArray(append(extensions, extension.Append(nil))))
-	l.bundle.SetMeta(meta)
+	l.bundle.SetExtensionValues(replacedVersionsURL, keepLatestVersions(slices.Concat(l.replacedVersions, []string{versionID})))
 }

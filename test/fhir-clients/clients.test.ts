@@ -5,6 +5,7 @@ import { after, before, describe, test } from "node:test";
 import type { AllergyIntolerance, Bundle, MedicationRequest, Resource } from "@medplum/fhirtypes";
 import { Cluster, type CommandResult, waitUntil } from "./cluster.ts";
 import { type Library, libraries } from "./libraries.ts";
+import { FailingProxy } from "./proxy.ts";
 
 const cluster = new Cluster();
 const forgerIds = ["s1", "s2"];
@@ -67,6 +68,16 @@ async function requireError(library: Library, call: PromiseLike<unknown>, expect
     assert.equal(library.getOutcome(error)?.issue[0].details?.coding?.[0].code, expectedCode, String(error));
     return true;
   });
+}
+
+/** Repeats a call after a 502, as an application must if its library does not. */
+async function repeatAfterBadGateway<T>(call: () => Promise<T>): Promise<T> {
+  try {
+    return await call();
+  } catch (error) {
+    assert.equal((error as { response?: { status: number } }).response?.status, 502, String(error));
+    return call();
+  }
 }
 
 function readDefaultToken(): string {
@@ -188,6 +199,22 @@ for (const [patient, connect] of Object.entries(libraries)) {
         contained: [{ id: "drug", code: { text: "apixaban" } }],
         medicationReference: { reference: "#drug" },
       });
+    });
+
+    // 0.6 user-12
+    test("each edit takes effect once although a proxy turns its response into 502", async (context) => {
+      const proxy = new FailingProxy(cluster.gatewayUrl);
+      await proxy.start();
+      context.after(() => proxy.stop());
+      const proxied = connect(proxy.url, readDefaultToken());
+      const order = { ...newPrescription(patient, "ignored"), medicationReference: undefined, medicationCodeableConcept: { text: "morphine" } };
+      const created = await repeatAfterBadGateway(() => proxied.createResource<MedicationRequest>(order));
+      const held = await repeatAfterBadGateway(() => proxied.updateResource<MedicationRequest>({ ...created, status: "on-hold" }));
+      const noted = await repeatAfterBadGateway(() => proxied.updateResource({ ...held, note: [{ text: "reviewed" }] }));
+      assert.equal(proxy.writeCount, 6);
+      const orders = await library.searchResources("MedicationRequest", { patient });
+      assert.deepEqual(orders.filter((candidate) => candidate.medicationCodeableConcept?.text === "morphine"), [noted]);
+      assert.partialDeepStrictEqual(noted, { id: created.id, status: "on-hold", note: [{ text: "reviewed" }] });
     });
 
     test("an incomplete list accepts an allergy, and stays an error", async () => {

@@ -1,10 +1,14 @@
 package fhirimport
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 const northBaseURL = "https://maskstore.invalid/north/"
@@ -85,4 +89,73 @@ func TestEntryOfAnotherSourceKeepsTheMedicationThatItNames(t *testing.T) {
 	})
 	c.checkConflicts(c.newImport("north", formatRequest("r", 1, "m")).sharePatientIDs())
 	c.checkRequests(0, "amoxicillin s warfarin")
+}
+
+// 0.6 fhir-1
+func TestReferenceWithoutABaseURLNeverPassesToAnotherSource(t *testing.T) {
+	for _, isDeletedFirst := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m"), formatMedication("m", "amoxicillin")).sharePatientIDs())
+		c.appendClientEntry("urn:uuid:1", strings.Replace(formatRequest("own", 0, "m"), `"Medication/m"`, `"Medication/m","display":"a"`, 1))
+		c.checkClientsDrugs("amoxicillin")
+		deletion := c.newImport("north", formatRequest("r", 1, "n"), formatMedication("n", "insulin")).sharePatientIDs()
+		deletion.input.DeletedPaths = c.newMedicationDeletion().input.DeletedPaths
+		if isDeletedFirst {
+			c.checkConflicts(deletion)
+			c.checkUndo("north-2", 0)
+			c.checkClientsDrugs("amoxicillin")
+			deletion.ExportedAt = time.Now()
+			c.checkConflicts(deletion)
+		}
+		c.checkConflicts(c.newImport("south", formatRequest("s", 0, "m"), formatMedication("m", "warfarin")).sharePatientIDs())
+		if !isDeletedFirst {
+			c.checkConflicts(deletion)
+		}
+		c.checkRequests(0, "own s warfarin")
+		c.checkClientsDrugs()
+	}
+}
+
+// checkClientsDrugs compares the Medications that the FHIR API gives the prescription own of patient 0.
+func (c *testCluster) checkClientsDrugs(expected ...string) {
+	c.t.Helper()
+	var actual []string
+	list := c.readServedList()
+	for _, resource := range searchServedList(c.t, list) {
+		if drug, isFound := followReference(list, resource, "medicationReference"); isFound && resource.GetString("code") == "own" {
+			actual = append(actual, drug.GetString("code"))
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		c.t.Fatalf("the client's prescription has the drugs %q, expected %q", actual, expected)
+	}
+}
+
+func (c *testCluster) readServedList() *fhirapi.List {
+	record, err := c.Records.Read(c.t.Context(), requestKey)
+	requireNoError(c.t, err)
+	list, err := fhirapi.ParseList(servedListName, fhirapi.Record{Value: record.Value, Exists: record.Exists()})
+	requireNoError(c.t, err)
+	return list
+}
+
+var servedListName = fhirapi.ListName{PatientID: "0", Type: "MedicationRequest"}
+
+func searchServedList(t *testing.T, list *fhirapi.List) (resources []rawjson.Object) {
+	request, err := fhirapi.ParseRequest("GET", servedListName.Type, "patient=0")
+	requireNoError(t, err)
+	for _, value := range rawjson.SplitObject(list.RunSearch(request.Search, "http://gateway")).CollectValues("entry.resource") {
+		resources = append(resources, rawjson.SplitObject(value))
+	}
+	return resources
+}
+
+// followReference reads the target of the member of resource that is called memberName.
+func followReference(list *fhirapi.List, resource rawjson.Object, memberName string) (target rawjson.Object, isFound bool) {
+	request, err := fhirapi.ParseRequest("GET", rawjson.SplitObject(resource.GetValue(memberName)).GetString("reference"), "")
+	if err != nil {
+		return nil, false
+	}
+	served, err := list.ReadResource(request.Target)
+	return rawjson.SplitObject(served.JSON), err == nil
 }

@@ -63,12 +63,6 @@ func ParseBundle(value jsontext.Value) *Bundle {
 	return bundle
 }
 
-// GetMeta returns the members of the Bundle's own meta.
-func (b *Bundle) GetMeta() rawjson.Object { return rawjson.SplitObject(b.members.GetValue("meta")) }
-
-// SetMeta replaces the Bundle's own meta.
-func (b *Bundle) SetMeta(meta rawjson.Object) { b.members.SetValue("meta", meta.Append(nil)) }
-
 // Encode returns the Bundle as JSON. FHIR has no empty arrays, so an empty list has no member entry.
 func (b *Bundle) Encode() []byte {
 	capacity := bundleOverheadBytes

@@ -268,6 +268,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 
 // encodeBundle sorts a list that no client has edited, so that its bytes do not depend on the order of imports.
 func (m *merger) encodeBundle() []byte {
+	m.bundle.RecordCandidates(m.entries.removed)
 	m.bundle.Entries = slices.DeleteFunc(m.bundle.Entries, func(entry *fhir.Entry) bool { return m.entries.removed[entry] })
 	if m.provenance.IsImported {
 		sortKeys := make(map[*fhir.Entry]string, len(m.bundle.Entries))
