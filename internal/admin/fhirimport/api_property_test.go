@@ -34,9 +34,9 @@ type modelOrder struct {
 	servedID string
 	dosages  []modelDosage
 	drug     string // the name of the target of medicationReference, or empty
-	// resolvesByName means that the drug's reference has no base URL, and so may stop resolving.
-	resolvesByName bool
-	priorOrder     string // the name of the target of priorPrescription, or empty
+	// mayLackDrug means that the drug's source has deleted it, or that its reference has no base URL.
+	mayLackDrug bool
+	priorOrder  string // the name of the target of priorPrescription, or empty
 }
 
 // editModel edits one list through the FHIR API, JSON Patch and imports. Each resource has a unique name in its member language.
@@ -130,8 +130,15 @@ func (m *editModel) importChange() {
 	default:
 		delete(m.orders, name)
 		deletion := m.newImport(order.source).sharePatientIDs()
-		deletion.input.DeletedPaths = m.writeLines(
-			`{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"MedicationRequest/` + order.sourceID + `"}}]}`)
+		const format = `{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"%s/%s"}}]}`
+		lines := []string{fmt.Sprintf(format, servedListName.Type, order.sourceID)}
+		if m.random.IntN(3) > 0 {
+			lines = append(lines, fmt.Sprintf(format, "Medication", order.sourceID))
+			for _, other := range m.orders {
+				other.mayLackDrug = other.mayLackDrug || other.drug == order.drug
+			}
+		}
+		deletion.input.DeletedPaths = m.writeLines(lines...)
 		m.checkConflicts(deletion)
 	}
 }
@@ -240,10 +247,10 @@ func (m *editModel) patchInOrder() {
 		return
 	}
 	name := m.newName()
-	order := &modelOrder{sourceID: name, dosages: m.drawDosages(), drug: imported.drug, resolvesByName: m.random.IntN(2) == 0}
+	order := &modelOrder{sourceID: name, dosages: m.drawDosages(), drug: imported.drug, mayLackDrug: m.random.IntN(2) == 0}
 	m.orders[name] = order
 	reference := "Medication/" + imported.sourceID
-	if !order.resolvesByName {
+	if !order.mayLackDrug {
 		reference = fhir.FormatFullURL(imported.source, fhir.Name(reference))
 	}
 	fullURL := []string{"", `"fullUrl":"urn:uuid:` + name + `",`}[m.random.IntN(2)]
@@ -293,7 +300,7 @@ func (m *editModel) checkList() {
 			m.t.Fatalf("%s is served as %s, and stored as %s; expected %+v", name, resource.Append(nil), stored, order)
 		}
 		drug, isFound := followReference(list, resource, "medicationReference")
-		if drug.GetString("language") != order.drug && (isFound || !order.resolvesByName) {
+		if drug.GetString("language") != order.drug && (isFound || !order.mayLackDrug) {
 			m.t.Fatalf("the drug of %s is %s, expected %q", stored, drug.Append(nil), order.drug)
 		}
 		prior, isFound := followReference(list, resource, "priorPrescription")
