@@ -59,7 +59,7 @@ func (s *Store) sealVersion(ctx context.Context, id wire.RecordID, version wire.
 	if !s.mayBePublished(id, err) {
 		return sealed, stored, err
 	}
-	if err := s.fetchValueKeys(ctx); err != nil {
+	if err := s.FetchValueKeys(ctx); err != nil {
 		return wire.Version{}, nil, err
 	}
 	return s.keyring.SealVersion(keyID, id, version, plaintext)
@@ -72,7 +72,7 @@ func (s *Store) openVersion(
 ) (envelope.Plaintext, error) {
 	plaintext, err := s.keyring.OpenInPlace(id, version, stored, limit.requireMemoryIfLarge)
 	if s.mayBePublished(id, err) {
-		if err := s.fetchValueKeys(ctx); err != nil {
+		if err := s.FetchValueKeys(ctx); err != nil {
 			return envelope.Plaintext{}, err
 		}
 		plaintext, err = s.keyring.OpenInPlace(id, version, stored, limit.requireMemoryIfLarge)
@@ -88,8 +88,8 @@ func (s *Store) mayBePublished(id wire.RecordID, err error) bool {
 	return errors.Is(err, envelope.ErrUnknownKey) && id != s.keyring.GetRecordID(hostupdate.FormatKey(s.coordinator.Identity()))
 }
 
-// fetchValueKeys is installHostUpdate for an operation that lacks a key. Concurrent operations share one read.
-func (s *Store) fetchValueKeys(ctx context.Context) error {
+// FetchValueKeys installs this host's update for an operation that lacks a key. Concurrent operations share one read.
+func (s *Store) FetchValueKeys(ctx context.Context) error {
 	results := s.keyFetches.DoChan("", func() (any, error) { return nil, s.installHostUpdate(s.untilClose) })
 	var err error
 	select {

@@ -73,12 +73,18 @@ func RestoreFile(ctx context.Context, restore FileRestore) (result Result, err e
 	if restore.Configuration.Admin == nil && restore.Options.needsAuthority() {
 		return result, ErrNeedsAdministrator
 	}
+	usesOwnSecrets := restore.SecretsPath == ""
 	restore.SecretsPath = cmp.Or(restore.SecretsPath, restore.Configuration.SecretsFile)
 	keyring, err := envelope.LoadKeyring(restore.SecretsPath)
 	if err != nil {
 		return result, err
 	}
 	source, err := OpenBackup(ctx, restore.Path, keyring, restore.Options.Progress)
+	if errors.Is(err, archive.ErrWrongSecrets) && usesOwnSecrets && restore.Configuration.Admin == nil {
+		if keyring, err = restore.fetchKeyring(ctx); err == nil {
+			source, err = OpenBackup(ctx, restore.Path, keyring, restore.Options.Progress)
+		}
+	}
 	if err != nil {
 		return result, restore.explainReadError(err)
 	}
@@ -92,6 +98,16 @@ func RestoreFile(ctx context.Context, restore FileRestore) (result Result, err e
 	}
 	err = s.runRestore(ctx)
 	return s.result, err
+}
+
+// fetchKeyring returns this host's keys, including those that are published for it.
+func (r FileRestore) fetchKeyring(ctx context.Context) (*envelope.Keyring, error) {
+	c, err := r.Connect(ctx, r.Options.Options)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.Keyring, c.FetchValueKeys(ctx)
 }
 
 // restoreRecords connects only now, so that it has the map of the suspension.

@@ -42,6 +42,8 @@ type Cluster struct {
 	ScanRecords func(context.Context, Options, func(envelope.Plaintext) error) error
 	// Archives returns the client of the archives. It is nil in a cluster without servers.
 	Archives func() history.Client
+	// FetchValueKeys adds the published keys to Keyring. It is nil in a cluster without servers.
+	FetchValueKeys func(context.Context) error
 }
 
 // NewCluster takes ownership of one or more coordinators, which were opened with store and the certificate of identity.
@@ -63,7 +65,10 @@ func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Id
 	}
 	if identity.Role == pki.RoleAdmin {
 		c.ScanRecords = c.visitRecords
+	} else {
+		last.StartHostUpdates()
 	}
+	c.FetchValueKeys = last.FetchValueKeys
 	return c
 }
 

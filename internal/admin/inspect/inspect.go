@@ -4,6 +4,7 @@ package inspect
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 // memberTimeout keeps a silent member from delaying the report for the caller's whole timeout.
@@ -99,6 +101,9 @@ func Inspect(ctx context.Context, c *coordinator.Coordinator, keyring *envelope.
 		asking.Go(func() { replies = askMembers(ctx, c, clusterMap, record) })
 		result, err := c.Read(ctx, record, register.ReadOptions{})
 		asking.Wait()
+		if _, openErr := keyring.Open(record, result.Version.ETag(), result.Value); errors.Is(openErr, envelope.ErrUnknownKey) {
+			_ = records.NewStore(c, keyring).FetchValueKeys(ctx) // The report otherwise names the missing key.
+		}
 		if c.Map() == clusterMap || ctx.Err() != nil {
 			return newReport(clusterMap, decoder{keyring, record}, replies, result, err)
 		}

@@ -199,3 +199,29 @@ func TestRestoredDirectoryKeepsRenewalsAndReachesLaterHosts(t *testing.T) {
 		t.Error("the workstation has not got its published renewal")
 	}
 }
+
+// s1ops-7
+func TestHostThatOnlyImportsInstallsItsRenewal(t *testing.T) {
+	c := startCluster(t)
+	configPath := c.createExpiringWorkstation("ward")
+	c.runCommand(0, "cert", "renew", "ward")
+	c.runCommand(0, "fleet", "publish")
+	c.waitUntil("the workstation saved its renewal", func() bool {
+		c.runCommand(0, "import", "conflicts", "--config", configPath)
+		isRenewed, _ := c.inspectHostFiles(configPath)
+		return isRenewed
+	})
+}
+
+// s1ops-8
+func TestRestoreAndInspectFetchAPublishedKey(t *testing.T) {
+	c := startCluster(t)
+	restoringPath, inspectingPath := c.createWorkstation("restoring"), c.createWorkstation("inspecting")
+	keyID := c.addValueKey()
+	c.runCommand(0, "fleet", "publish")
+	c.runCommand(0, "key", "activate", keyID)
+	c.putRecord("key")
+	c.runCommand(0, "export", "backup")
+	c.expectText(c.runCommand(0, "inspect", "--values", "key", "--config", inspectingPath), "value of key")
+	c.runCommand(0, "restore", "--overwrite", "--key", "key", "backup", "--config", restoringPath)
+}

@@ -119,3 +119,20 @@ func TestUndoRevokesNoSiteThatOnlyTheUnfinishedChangeHad(t *testing.T) {
 		t.Errorf("the removal is %+v, expected %+v", removal, expected)
 	}
 }
+
+// An expired certificate can be renewed (s1ops-12).
+func TestRemovalRevokesASiteWhoseWorkstationsHaveExpired(t *testing.T) {
+	f := newFixture(t)
+	publicKey, _, err := ed25519.GenerateKey(nil)
+	f.check(err)
+	servers := f.Map().Servers
+	identity := pki.Identity{ID: "ward", Role: pki.RoleClient, Site: servers[0].Site}
+	certificatePEM, err := f.authority.Issue(identity, publicKey, time.Now().Add(-30*time.Minute), time.Minute)
+	f.check(err)
+	_, err = f.recordCertificate(certificatePEM)
+	f.check(err)
+	removal, err := f.PlanSiteRemoval(servers[1:], nil)
+	if err != nil || !slices.Equal(removal.ListSitesToRevoke(), []string{identity.Site}) {
+		t.Errorf("the removal is %+v with error %v, expected the revocation of %s", removal, err, identity.Site)
+	}
+}

@@ -34,7 +34,8 @@ type storedRemovedSites struct {
 // RemovedSite is a site that loses its last server in a membership change.
 type RemovedSite struct {
 	Site string `json:"site"`
-	// CertificateCount counts the valid certificates of its workstations, gateways and other hosts that are not servers.
+	// CertificateCount counts the certificates of its workstations, gateways and other hosts that are not servers.
+	// It includes expired ones, which can be renewed.
 	CertificateCount int  `json:"certificate_count"`
 	WillBeRevoked    bool `json:"will_be_revoked"`
 }
@@ -46,10 +47,10 @@ type SiteRemoval []RemovedSite
 func (r SiteRemoval) WriteText(output io.Writer) {
 	for _, site := range r {
 		if site.WillBeRevoked {
-			fmt.Fprintf(output, "Afterwards site %q is revoked permanently, with %d valid certificates of workstations and other hosts. "+
+			fmt.Fprintf(output, "Afterwards site %q is revoked permanently, with %d certificates of workstations and other hosts. "+
 				"To prevent that, pass --keep-clients %[1]q.\n", site.Site, site.CertificateCount)
 		} else {
-			fmt.Fprintf(output, "Site %q is not revoked, and has %d valid certificates of workstations and other hosts. "+
+			fmt.Fprintf(output, "Site %q is not revoked, and has %d certificates of workstations and other hosts. "+
 				"To revoke it afterwards, run: maskstore cert revoke --site %[1]q\n", site.Site, site.CertificateCount)
 		}
 	}
@@ -119,7 +120,7 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 func (i *Issuer) planRemovedSite(site string, certificates []Certificate, isKept bool) (RemovedSite, error) {
 	removed := RemovedSite{Site: site}
 	for _, certificate := range certificates {
-		if certificate.Role == pki.RoleServer || !certificate.isUsable(time.Now()) || !containsSite([]string{site}, certificate.Site) {
+		if certificate.Role == pki.RoleServer || !containsSite([]string{site}, certificate.Site) {
 			continue
 		}
 		isListedAgent := slices.ContainsFunc(i.admin.RepairAgents, func(agent cluster.Server) bool { return agent.ID == certificate.ID })

@@ -10,7 +10,7 @@ func TestRemovedSiteLosesAccess(t *testing.T) {
 	c := startWithSpareSites(t)
 	configPath, servers := c.createWorkstation("ward"), c.Map().Servers
 	inventoryFlag := "--inventory=" + c.writeInventory(servers[1:])
-	c.expectText(c.runCommand(0, "cluster", "plan", inventoryFlag), "is revoked permanently, with 1 valid certificates")
+	c.expectText(c.runCommand(0, "cluster", "plan", inventoryFlag), "is revoked permanently, with 1 certificates")
 	c.expectText(c.runFailingCommand(1, "cluster", "apply", inventoryFlag, "--keep-clients=stie-1"), "expected one of the removed sites")
 	c.putRecord("key", "--config", configPath)
 
