@@ -26,6 +26,7 @@ An erasure writes all of its records.
 | Export never waits. It lists no idle source if a restore, an erasure or a revert overlapped it. | A killed command must not stop the backups. |
 | Any command of the same kind may replace the holder, whatever its arguments. | The runbooks continue an interrupted restore with another backup, or with `--overwrite --key`. A digest of the arguments would refuse that. |
 | A source's own commands are never refused by its undo, unbind or confirmation. | Its state already orders them, and some interrupted runs can only be finished by an import. The record is released once that state has no unfinished change of bindings. |
+| Those commands of different sources wait for each other, up to the timeout. | An immediate refusal failed a load test in which two hospitals undo and unbind independently. |
 | An erasure that exits with an error releases the record. | The list of erasures already protects its charts, and one archive that is down would otherwise stop all imports. |
 | `abandon` opens no conflict. | Restore and revert open theirs before each write that needs one. |
 | The guard also compares the map's `RecoveredEpoch`. | `recover` can return the record to an older value. |

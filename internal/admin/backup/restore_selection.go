@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -30,9 +32,9 @@ type selectionCheck struct {
 
 // emptiedList is a list of a known patient that has content in the cluster, and none in the backup.
 type emptiedList struct {
-	key            string
-	patientHash    uint64 // of the cluster's Patient
-	hasLaterImport bool
+	key         string
+	patientHash uint64 // of the cluster's Patient
+	isImported  bool   // an import has added one of its entries, or has written it since the backup
 }
 
 // checkSelection refuses a key or a prefix that matches no record, as a mistyped one would.
@@ -151,11 +153,13 @@ func (s *selectionCheck) findEmptiedList(ctx context.Context, key string, saved 
 	if err != nil || !chart.HasEntries(patient.Value) {
 		return err
 	}
+	stored := provenance.Decode(list.Plaintext)
+	hasLaterMark := !stored.HasSameImports(saved) && !stored.HasSameImports(provenance.Provenance{}) // a blind write leaves none
+	hasImportedEntry := slices.ContainsFunc(cmp.Or(fhir.ParseBundle(list.Value), fhir.NewBundle()).Entries, (*fhir.Entry).HasSource)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.emptiedLists[patientKey] = append(s.emptiedLists[patientKey], emptiedList{
-		key: key, patientHash: provenance.HashValue(patient.Plaintext),
-		hasLaterImport: !provenance.Decode(list.Plaintext).HasSameImports(saved),
+		key: key, patientHash: provenance.HashValue(patient.Plaintext), isImported: hasLaterMark || hasImportedEntry,
 	})
 	return nil
 }
@@ -166,25 +170,39 @@ func (s *selectionCheck) checkEmptiedLists(ctx context.Context) error {
 	if len(s.emptiedLists) == 0 {
 		return nil
 	}
+	var flags, foreignKeys []string
 	_, err := s.source.VisitRecords(func(saved bulk.Record) error {
-		for _, list := range s.emptiedLists[saved.Key] {
-			isClientEdit := !list.hasLaterImport && list.patientHash == provenance.HashValue(saved.Plaintext)
-			if !s.isSelected(saved.Key) && !isClientEdit {
-				return newEmptiedListError(list.key, "to return the Patient to the backup too, add --key "+saved.Key)
-			}
+		isRefused := func(list emptiedList) bool {
+			return list.isImported || list.patientHash != provenance.HashValue(saved.Plaintext)
+		}
+		if !s.isSelected(saved.Key) && slices.ContainsFunc(s.emptiedLists[saved.Key], isRefused) {
+			flags = append(flags, "--key "+saved.Key)
 		}
 		delete(s.emptiedLists, saved.Key)
 		return ctx.Err()
 	})
 	for _, lists := range s.emptiedLists {
-		if err == nil {
-			err = newEmptiedListError(lists[0].key, "the backup lacks that Patient, so leave the list out, and edit it instead")
+		for _, list := range lists {
+			foreignKeys = append(foreignKeys, list.key)
 		}
+	}
+	const problem = "selected lists have entries in the cluster and none in the backup, so each would read as empty " +
+		"beside the cluster's Patient; no record was written"
+	switch {
+	case err == nil && len(foreignKeys) > 0:
+		return fmt.Errorf("%s; the backup lacks their Patients, so leave out and edit %s", problem, joinFirstItems(foreignKeys))
+	case err == nil && len(flags) > 0:
+		return fmt.Errorf("%s; to return their Patients to the backup too, add %s", problem, joinFirstItems(flags))
 	}
 	return err
 }
 
-func newEmptiedListError(key, remedy string) error {
-	return fmt.Errorf("%s has entries in the cluster and none in the backup, so it would read as empty beside "+
-		"the cluster's Patient; no record was written; %s", key, remedy)
+// joinFirstItems sorts items.
+func joinFirstItems(items []string) string {
+	const maxCount = 100
+	slices.Sort(items)
+	if len(items) > maxCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(items[:maxCount], " "), len(items)-maxCount)
+	}
+	return strings.Join(items, " ")
 }

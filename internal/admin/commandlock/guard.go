@@ -85,7 +85,7 @@ func BeginImport(ctx context.Context, store *bulk.StateStore) (*Guard, *Holder, 
 		return nil, nil, err
 	}
 	if initial.BlocksImports() {
-		return nil, nil, newRefusal(initial.Holder)
+		return nil, nil, heldError{*initial.Holder}
 	}
 	return newGuard(store, func(state State) bool { return !state.HasBlockedImportsSince(initial) }), initial.Holder, nil
 }

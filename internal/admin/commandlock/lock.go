@@ -17,9 +17,17 @@ import (
 // ErrHeld means that a command was refused, because another one is unfinished.
 var ErrHeld = errors.New("no record was written")
 
-func newRefusal(holder *Holder) error {
-	return fmt.Errorf("%v is unfinished, so %w; %s", holder, ErrHeld, Remedy)
+// pollInterval is the pause between the attempts of AcquireInTurn.
+const pollInterval = 250 * time.Millisecond
+
+// heldError is ErrHeld with the holder.
+type heldError struct{ holder Holder }
+
+func (e heldError) Error() string {
+	return fmt.Sprintf("%v is unfinished, so %v; %s", e.holder, ErrHeld, Remedy)
 }
+
+func (heldError) Unwrap() error { return ErrHeld }
 
 // Lock is the record, as one process has acquired it.
 type Lock struct {
@@ -48,7 +56,7 @@ func Acquire(ctx context.Context, store *bulk.StateStore, command Command) (*Loc
 			return bulk.ErrUnchanged
 		case holder == nil:
 		case !own.mayReplace(*holder):
-			return newRefusal(holder)
+			return heldError{*holder}
 		case holder.Command == command:
 			own.FirstID = holder.FirstID
 		}
@@ -64,6 +72,25 @@ func Acquire(ctx context.Context, store *bulk.StateStore, command Command) (*Loc
 	}
 	l.Guard = newGuard(store, func(state State) bool { return state.isHeldBy(l.id) })
 	return l, nil
+}
+
+// AcquireInTurn is Acquire, and waits up to the timeout of store for a holder of the same
+// kind. The operators of different sources do not know of each other's commands.
+func AcquireInTurn(ctx context.Context, store *bulk.StateStore, command Command) (*Lock, error) {
+	deadline := time.Now().Add(store.Options.GetTimeout())
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		lock, err := Acquire(ctx, store, command)
+		held, isHeld := errors.AsType[heldError](err)
+		if !isHeld || held.holder.Kind != command.Kind || time.Now().After(deadline) {
+			return lock, err
+		}
+		if isFirstAttempt && store.Options.Progress != nil {
+			fmt.Fprintf(store.Options.Progress, "waiting until %v has ended\n", held.holder)
+		}
+		if !clock.Sleep(ctx, pollInterval) {
+			return nil, err
+		}
+	}
 }
 
 // updateRecord applies change with a conditional write. change gets the error of a damaged record, and may return

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
@@ -78,6 +79,21 @@ func TestOnlyOneCommandMayWrite(t *testing.T) {
 			c.checkWrites(successor.Guard, true)
 			c.checkWrites(holder.Guard, false)
 		}
+	}
+}
+
+func TestSourcesWaitForEachOtherUntilTheTimeout(t *testing.T) {
+	for _, duration := range []time.Duration{bulk.DefaultTimeout / 2, 2 * bulk.DefaultTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			holder := c.acquireLock(northCommand)
+			timer := time.AfterFunc(duration, func() { _ = holder.Release(t.Context()) })
+			defer timer.Stop()
+			_, err := AcquireInTurn(t.Context(), c.store, Command{Kind: KindBindings, Source: "south"})
+			if (err == nil) != (duration < bulk.DefaultTimeout) {
+				t.Errorf("beside a command of %v, error = %v; expected one only after the timeout", duration, err)
+			}
+		})
 	}
 }
 

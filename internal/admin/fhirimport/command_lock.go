@@ -47,7 +47,7 @@ func (c *Cluster) RunBindingCommand(ctx context.Context, source string, options 
 	if err := c.checkSourceSite(ctx, store, source); err != nil {
 		return ImportResult{}, err
 	}
-	lock, err := commandlock.Acquire(ctx, store, commandlock.Command{Kind: commandlock.KindBindings, Source: source})
+	lock, err := commandlock.AcquireInTurn(ctx, store, commandlock.Command{Kind: commandlock.KindBindings, Source: source})
 	if err != nil {
 		return ImportResult{}, err
 	}

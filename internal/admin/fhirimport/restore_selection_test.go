@@ -83,12 +83,16 @@ func TestSelectionDoesNotEmptyTheListOfAKnownPatient(t *testing.T) {
 func TestSelectionEmptiesAListThatOnlyAClientHasFilled(t *testing.T) {
 	t.Parallel()
 	c := newNamedCluster(t, "own")
-	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
-	c.Memory.EditValue(formatKey(0), true, func([]byte) []byte { return encodeEntries(nil, false) })
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
+	c.ReplaceCode("latex", "")
 	saved := c.beginBackup().Finish()
-	c.addEntries(0, newClientEntry("wrong", "wrong"))
-	c.restoreBackups(overwriteKeys(formatKey(0)), saved)
-	c.CheckLists("")
+	for _, isBlind := range []bool{false, true} {
+		c.Memory.EditValue(formatKey(0), isBlind, func([]byte) []byte {
+			return encodeEntries([]clientEntry{newClientEntry("wrong", "wrong")}, false)
+		})
+		c.restoreBackups(overwriteKeys(formatKey(0)), saved)
+		c.CheckLists("")
+	}
 }
 
 func TestSelectionEmptiesAListTogetherWithItsPatient(t *testing.T) {
