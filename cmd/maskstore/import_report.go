@@ -79,7 +79,8 @@ func runAndReport(
 			if change.IsPending {
 				cause = "\n  by completing an interrupted run's pending write"
 			}
-			_, err := fmt.Fprintf(output, "would %s %s %s%s\n", change.Action, change.Key, change.Resource, cause)
+			_, err := fmt.Fprintf(output, "would %s %s %s%s\n", change.Action,
+				quoteIfUnprintable(change.Key), quoteIfUnprintable(string(change.Resource)), cause)
 			return err
 		}
 	}
@@ -171,7 +172,8 @@ func printImportReport(output io.Writer, report importReport) {
 }
 
 func formatConflict(conflict merge.Conflict) string {
-	line := strings.TrimSpace(fmt.Sprintf("conflict (%s): %s %s", conflict.Reason, conflict.Key, conflict.Resource))
+	key, resource := quoteIfUnprintable(conflict.Key), quoteIfUnprintable(conflict.Resource)
+	line := strings.TrimSpace(fmt.Sprintf("conflict (%s): %s %s", conflict.Reason, key, resource))
 	if conflict.Detail != "" {
 		line += ": " + conflict.Detail
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -84,7 +86,15 @@ func (f *watchFlags) printEvent(output io.Writer, event watchEvent) (err error) 
 	case event.Value == nil:
 		_, err = fmt.Fprintln(output, event.Version, event.State)
 	default:
-		_, err = fmt.Fprintf(output, "%s %s %#q\n", event.Version, event.State, event.Value)
+		_, err = fmt.Fprintf(output, "%s %s %s\n", event.Version, event.State, quoteValue(string(event.Value)))
 	}
 	return err
+}
+
+// quoteValue uses backquotes only for a value without unprintable characters. The verb %#q lets those above U+007F pass.
+func quoteValue(value string) string {
+	if strings.ContainsFunc(value, func(character rune) bool { return character != '\t' && !strconv.IsPrint(character) }) {
+		return strconv.Quote(value)
+	}
+	return fmt.Sprintf("%#q", value)
 }

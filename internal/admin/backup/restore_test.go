@@ -39,9 +39,10 @@ func TestRestoreIntoAnotherCluster(t *testing.T) {
 	target.checkRestore(older, RestoreOptions{}, bulk.Counts{SkippedIdentical: recordCount - 2, SkippedEdited: 2})
 	// Restored edits and tombstones are still edits, and restored imports are still imports.
 	target.checkImport("latex", bulk.Counts{Stored: patientCount - 3, SkippedEdited: 3})
-	for patient, text := range []string{"live edit", "second edit", "", "latex"} {
+	for patient, text := range map[int]string{0: "live edit", 1: "second edit", 3: "latex"} {
 		target.CheckValue(patient, text)
 	}
+	target.CheckMarkedDeletion(2)
 
 	// The tombstone counts as stored, because that import has left its mark on it.
 	target.checkRestore(newer, RestoreOptions{Overwrite: true}, bulk.Counts{Stored: recordCount - 2, SkippedIdentical: 2})

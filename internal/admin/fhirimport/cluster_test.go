@@ -31,9 +31,10 @@ func TestImportKeepsBlindWrites(t *testing.T) {
 	c.EditValue(2, "")
 	c.checkImport("peanut", bulk.Counts{SkippedIdentical: patientCount - 3, SkippedEdited: 3})
 	c.checkImport("latex", bulk.Counts{Stored: patientCount - 3, SkippedEdited: 3})
-	for patient, text := range []string{"edit before", "edit after", "", "latex"} {
+	for patient, text := range map[int]string{0: "edit before", 1: "edit after", 3: "latex"} {
 		c.CheckValue(patient, text)
 	}
+	c.CheckMarkedDeletion(2)
 }
 
 // killedStore fails every write of a list.

@@ -57,7 +57,8 @@ func TestOnlyACompleteResourceReplacesAnEntry(t *testing.T) {
 			c.checkConflicts(c.newImport("north", formatCompleteDispense("first")))
 			for range 2 {
 				c.checkConflicts(c.newImport("north", line).markComplete().limitRemovals(), merge.ReasonIncompleteResource)
-				c.checkDispenses("first")
+				c.checkCodes(dispenseKey, "first")
+				c.checkMark(dispenseKey, true) // the entry may be outdated
 			}
 			c.checkUndo("north-3", 1)
 			c.checkUndo("north-2", 0)

@@ -28,6 +28,15 @@ func (c *Fixture) CheckValue(patient int, text string) {
 	c.t.Fatalf("patient %d has value %q, error %v; expected %q", patient, record.Value, err, text)
 }
 
+// CheckMarkedDeletion expects that the patient's list is deleted, and is marked because it lacks a source's change.
+func (c *Fixture) CheckMarkedDeletion(patient int) {
+	c.t.Helper()
+	record, err := c.Client.Get(c.t.Context(), FormatKey(patient))
+	if len(record.Value) > 0 || !errors.Is(err, maskstore.ErrIncomplete) {
+		c.t.Fatalf("patient %d has value %q, error %v; expected none and %v", patient, record.Value, err, maskstore.ErrIncomplete)
+	}
+}
+
 // EditValue writes text, or deletes the record if text is empty.
 func (c *Fixture) EditValue(patient int, text string) {
 	c.t.Helper()

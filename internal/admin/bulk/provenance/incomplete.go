@@ -44,6 +44,22 @@ func (p *Provenance) AddIncompleteMarks(other Provenance) (isChanged bool) {
 	return isChanged
 }
 
+// InheritMarks returns earlier, which replaces a later version with the provenance base, with the incomplete marks
+// and the ListTypes of base. Only import may remove those.
+func InheritMarks(earlier envelope.Plaintext, base Provenance) envelope.Plaintext {
+	p := Decode(earlier)
+	lacksTypes := p.ListTypes.Merge(base.ListTypes) != p.ListTypes
+	if lacksMarks := p.AddIncompleteMarks(base); !lacksMarks && !lacksTypes {
+		return earlier
+	}
+	p.AddListTypes(base.ListTypes)
+	next := p.AttachTo(earlier)
+	if len(earlier.Provenance) == 0 || envelope.IsErased(earlier.Provenance) {
+		next.Provenance = envelope.EraseProvenance(next.Provenance)
+	}
+	return next
+}
+
 // extractIncompleteMarks moves the decoded marks with incompleteSourceHash to p.incompleteMarks.
 func (p *Provenance) extractIncompleteMarks() {
 	p.marks = slices.DeleteFunc(p.marks, func(m mark) bool {

@@ -35,6 +35,12 @@ func (m *merger) resolveIncomplete(name fhir.Name, statement Statement) (Stateme
 	return statement, Unresolved
 }
 
+// withholdsChange reports whether the list may lack a resource, an update or a removal of the source while c is open.
+func (c Conflict) withholdsChange() bool {
+	reasons := []Reason{ReasonBothChanged, ReasonUnknownHistory, ReasonUnknownOrder, ReasonOutOfDate}
+	return slices.Contains(reasons, c.Reason) || c.Detail == DetailIncomplete
+}
+
 // updateIncompleteMark sets or clears the source's mark, once the merge has reported every other conflict.
 func (m *merger) updateIncompleteMark() {
 	if !m.isPatientList() {
@@ -42,15 +48,7 @@ func (m *merger) updateIncompleteMark() {
 	}
 	wasIncomplete := m.provenance.IsIncomplete(m.Name)
 	isIncomplete := m.foldUnstoredResources() || m.result.Ledger.Truncated.Sequence != 0
-	for _, conflict := range m.result.Ledger.Conflicts {
-		lacksEntry := m.bases[fhir.Name(conflict.Resource)].IsZero()
-		switch {
-		case conflict.Reason == ReasonOutOfDate:
-			isIncomplete = isIncomplete || wasIncomplete || lacksEntry
-		case conflict.Detail == DetailIncomplete:
-			isIncomplete = isIncomplete || lacksEntry
-		}
-	}
+	isIncomplete = isIncomplete || slices.ContainsFunc(m.result.Ledger.Conflicts, Conflict.withholdsChange)
 	m.provenance.SetIncomplete(m.Name, isIncomplete)
 	m.changesIncompleteMark = isIncomplete != wasIncomplete
 }

@@ -95,7 +95,8 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	// The entry still lacks a new meta or notation, which only an export can supply.
 	awaitsText := change.Text == nil && !stored.IsSameVersion(target) && isVersion(stored, base)
 	// A client has made the source's change, but not that of meta.
-	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
+	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && !isVersion(stored, base) &&
+		(stored.Meta == base.Meta || fhir.HasSameLabels(entry.GetResource(), change.Text))
 	switch {
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.setRetracted(entry == nil) })
@@ -114,7 +115,10 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	case base.IsZero() || base == unknownBase:
 		resolution = resolve(ReasonUnknownHistory)
 	default:
-		resolution = resolve(ReasonBothChanged)
+		isUndecided := m.getResolution(m.newConflict(change, stored, ReasonBothChanged)) == Unresolved
+		if !isStated || !isUndecided || !m.mergeNotes(entry, base, change) {
+			resolution = resolve(ReasonBothChanged)
+		}
 	}
 	if resolution == KeepStored {
 		m.provenance.IsImported = false // the entry no longer shows the base

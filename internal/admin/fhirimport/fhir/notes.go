@@ -1,0 +1,74 @@
+package fhir
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/rawjson"
+)
+
+// maxAddedNoteCount bounds the candidates that FindAddedNotes hashes.
+const maxAddedNoteCount = 100
+
+// FindAddedNotes reports whether resource has the content of base apart from elements at the end of its member note,
+// and returns those. A ledger has only the digest of base, so the function tries each number of such elements.
+func FindAddedNotes(resource []byte, base Digest) (added []jsontext.Value, isFound bool) {
+	members := rawjson.SplitObject(resource)
+	notes := rawjson.SplitArray(members.GetValue("note"))
+	for count := len(notes); count >= max(0, len(notes)-maxAddedNoteCount); count-- {
+		candidate := resource
+		if count < len(notes) {
+			candidate = replaceNotes(members, notes[:count])
+		}
+		digest := ParseDescription(candidate).Digest
+		// As in any other comparison, a reformatted number is no edit, but a chosen precision is one.
+		if digest.Content == base.Content && (digest.HasSameContent(base) || !HasPaddedNumber(candidate)) {
+			return notes[count:], true
+		}
+	}
+	return nil, false
+}
+
+// AppendNotes returns resource with those of added that it lacks, or nil if its member note is no array.
+func AppendNotes(resource []byte, added []jsontext.Value) []byte {
+	members := rawjson.SplitObject(resource)
+	ownNotes := rawjson.SplitArray(members.GetValue("note"))
+	added = slices.DeleteFunc(slices.Clone(added), func(note jsontext.Value) bool {
+		return slices.ContainsFunc(ownNotes, func(own jsontext.Value) bool { return isSameJSON(own, note) })
+	})
+	switch {
+	case len(added) == 0:
+		return resource
+	case members.FindMember("note") >= 0 && members.GetValue("note").Kind() != '[':
+		return nil
+	}
+	return replaceNotes(members, slices.Concat(ownNotes, added))
+}
+
+// replaceNotes omits the member if notes is empty, because FHIR has no empty arrays.
+func replaceNotes(members rawjson.Object, notes []jsontext.Value) []byte {
+	members = slices.Clone(members)
+	if len(notes) == 0 {
+		return slices.DeleteFunc(members, func(m rawjson.Member) bool { return m.Name == "note" }).Append(nil)
+	}
+	members.SetValue("note", rawjson.JoinArray(notes))
+	return members.Append(nil)
+}
+
+// HasSameLabels reports whether the members meta of two resources differ at most in lastUpdated and versionId,
+// which every server sets by itself.
+func HasSameLabels(first, second []byte) bool {
+	encodeLabels := func(resource []byte) jsontext.Value {
+		meta := rawjson.SplitObject(rawjson.FindValue(resource, "meta"))
+		isVersion := func(m rawjson.Member) bool { return m.Name == "lastUpdated" || m.Name == "versionId" }
+		return slices.DeleteFunc(meta, isVersion).Append(nil)
+	}
+	return isSameJSON(encodeLabels(first), encodeLabels(second))
+}
+
+func isSameJSON(first, second jsontext.Value) bool {
+	first, second = first.Clone(), second.Clone()
+	return first.Canonicalize() == nil && second.Canonicalize() == nil && bytes.Equal(first, second)
+}

@@ -1,0 +1,39 @@
+package merge
+
+import (
+	"bytes"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+)
+
+// This file merges a source's change with the notes that clients have appended. See journal/withheld-changes.md.
+
+// hasUneditedMeta reports whether the meta of entry has nothing that replacing it with that of text would lose.
+func hasUneditedMeta(entry *fhir.Entry, base fhir.Digest, text []byte) bool {
+	meta := getDigest(entry).Meta
+	return meta == base.Meta || meta == [4]byte{} || fhir.HasSameLabels(entry.GetResource(), text)
+}
+
+// mergeNotes applies change to entry and reports true, if clients have only appended notes to the version base.
+func (m *merger) mergeNotes(entry *fhir.Entry, base fhir.Digest, change Change) bool {
+	if entry == nil || !entry.HasSource() || change.Text == nil || !hasUneditedMeta(entry, base, change.Text) {
+		return false
+	}
+	added, isFound := fhir.FindAddedNotes(entry.GetResource(), base)
+	text := fhir.AppendNotes(change.Text, added)
+	if !isFound || text == nil {
+		return false
+	}
+	m.applyChange(entry, newStoredChange(change.Name, fhir.ParseDescription(text).Digest, text))
+	return true
+}
+
+// isResultOfMergeNotes reports whether entry has the source's version after step, and only the notes that it had before.
+func isResultOfMergeNotes(entry *fhir.Entry, step Step) bool {
+	if entry == nil || step.Text == nil || step.NextBase.IsZero() || getDigest(entry).Meta != step.NextBase.Meta {
+		return false
+	}
+	added, isFound := fhir.FindAddedNotes(entry.GetResource(), step.NextBase)
+	_, hadOnlyNotes := fhir.FindAddedNotes(step.Text, step.Base)
+	return isFound && len(added) > 0 && hadOnlyNotes && bytes.Equal(fhir.AppendNotes(step.Text, added), step.Text)
+}
