@@ -26,3 +26,12 @@ So an earlier resource that returns has a new version: a late copy gets 412, and
 | A counter for each entry | A client that drops it would change the versions of unchanged resources. |
 | Only a request ID derived from the body | A real second edit after `--take-source` would be refused for as long as the record remembers the first. |
 | **The replaced versions** | Chosen. Without them, only the versions of resources that have returned change. |
+
+## When the whole list returns
+
+A revert, a restore or a PUT of an earlier value removes whatever the list says about a write. Only the request table survives that.
+Each FHIR write already has an entry there, with a random ID. Its high 40 bits are now a keyed hash of the body and the request ID or token, and the write's function learns whether an unexpired entry has them.
+If so, and the list lacks the effect, an update gets 412, and a create without a key 409. This lasts 15 minutes or 1,024 requests, whichever ends first.
+
+A real request ID would not do: the table would answer a copy without the resource that the response needs, and would keep refusing a deliberate second edit for as long as the entry stays.
+A false match has a probability of at most 2⁻³⁰ for each write, and causes a refusal. Two copies that draw the same 24 low bits get 504, or the other's equal result.

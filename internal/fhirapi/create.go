@@ -1,7 +1,6 @@
 package fhirapi
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,15 +9,6 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/rawjson"
 )
-
-// repetitionMinutes is the time for which a create without a request ID repeats an equal one.
-const repetitionMinutes = 15
-
-// Sender says which creates with equal bodies are copies of one request.
-type Sender struct {
-	RequestID string // may be empty
-	TokenName string
-}
 
 type creation struct {
 	list      ListName
@@ -47,7 +37,7 @@ func ParseCreation(resourceType string, body []byte, ifNoneExist []string, sende
 	if c.hasRequestID {
 		c.identity = fmt.Sprintf("%q %s", sender.RequestID, body)
 	} else {
-		c.identity = fmt.Sprintf("token %q %x", sender.TokenName, sha256.Sum256(body))
+		c.identity = sender.formatTag(body)
 	}
 	if ifNoneExist != nil {
 		if c.condition, err = parseCondition(c.list, strings.Join(ifNoneExist, "&"), members); err != nil {
@@ -88,6 +78,13 @@ func parseCondition(list ListName, text string, members rawjson.Object) (*Search
 
 func (c *creation) ListName() ListName { return c.list }
 
+func (c *creation) Tag() string {
+	if c.hasRequestID { // It names one resource for as long as that stays in the list.
+		return ""
+	}
+	return c.identity
+}
+
 // formatID returns the id of the resource if it is created at the time now.
 func (c *creation) formatID(now time.Time) string {
 	if c.hasRequestID {
@@ -126,6 +123,9 @@ func (c *creation) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	if earlier != nil {
 		return c.repeatResult(list, earlier, now)
 	}
+	if list.hasTag {
+		return nil, Result{}, newError(ErrRepeatedCreation, "the list no longer has its resource; %s", repetitionAdvice)
+	}
 	stored, err := c.encodeEntry(list, c.formatID(now), now)
 	if err != nil {
 		return nil, Result{}, err
@@ -144,8 +144,8 @@ func (c *creation) repeatResult(list *List, earlier *entry, now time.Time) ([]by
 		return nil, Result{}, err
 	}
 	if stored.GetDescription().Digest.Content != earlier.stored.GetDescription().Digest.Content {
-		return nil, Result{}, newError(ErrRepeatedCreation, "it added %s/%s, which has been edited since; "+
-			"to add another within %d minutes, send a new Idempotency-Key", c.list.Type, earlier.id, repetitionMinutes)
+		return nil, Result{}, newError(ErrRepeatedCreation, "it added %s/%s, which has been edited since; %s",
+			c.list.Type, earlier.id, repetitionAdvice)
 	}
 	return nil, Result{Resource: list.renderResource(earlier), IsCreated: true}, nil
 }

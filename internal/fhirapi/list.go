@@ -18,12 +18,15 @@ type Record struct {
 	Exists bool
 	// IsIncomplete means that import has marked the list, so a resource that it lacks may still exist.
 	IsIncomplete bool
+	// HasTag means that a Write with the Tag of the current one has changed the record within repetitionMinutes.
+	HasTag bool
 }
 
 // List is a parsed Record, whose value it aliases.
 type List struct {
 	name         ListName
 	isIncomplete bool
+	hasTag       bool
 	bundle       *fhir.Bundle
 	entries      []*entry // those that the API serves
 	// entriesByIdentity has several entries for one identity only if a client of the records has repeated it.
@@ -70,11 +73,12 @@ func ParseList(name ListName, record Record) (*List, error) {
 			return nil, newError(ErrInvalidList, "the record %s is not a FHIR Bundle in JSON", name.Key())
 		}
 	}
-	return newList(name, bundle, record.IsIncomplete)
+	return newList(name, bundle, record)
 }
 
-func newList(name ListName, bundle *fhir.Bundle, isIncomplete bool) (*List, error) {
-	l := &List{name: name, isIncomplete: isIncomplete, bundle: bundle, entriesByIdentity: map[string][]*entry{}}
+// newList ignores record.Value.
+func newList(name ListName, bundle *fhir.Bundle, record Record) (*List, error) {
+	l := &List{name: name, isIncomplete: record.IsIncomplete, hasTag: record.HasTag, bundle: bundle, entriesByIdentity: map[string][]*entry{}}
 	for index, stored := range bundle.Entries {
 		e := newEntry(stored)
 		if !fhir.IsValidType(e.resourceType) {

@@ -16,10 +16,11 @@ type update struct {
 	members          rawjson.Object
 	versionID        string // that the caller has read
 	preservesNumbers bool   // see editMerger
+	tag              string
 }
 
 // ParseUpdate returns the Write that replaces the resource of target with body. ifMatch has the values of that header.
-func ParseUpdate(target Target, body []byte, ifMatch []string) (Write, error) {
+func ParseUpdate(target Target, body []byte, ifMatch []string, sender Sender) (Write, error) {
 	members, err := parseResource(target.Type, body)
 	if err != nil {
 		return nil, err
@@ -39,10 +40,13 @@ func ParseUpdate(target Target, body []byte, ifMatch []string) (Write, error) {
 	if versionID == "" {
 		return nil, newError(ErrVersionRequired, "keep the meta.versionId of the resource that you have read, or send its ETag in If-Match")
 	}
-	return &update{target: target, members: members, versionID: versionID, preservesNumbers: fhir.HasPaddedNumber(body)}, nil
+	tag := "update " + versionID + " " + sender.formatTag(body)
+	return &update{target: target, members: members, versionID: versionID, preservesNumbers: fhir.HasPaddedNumber(body), tag: tag}, nil
 }
 
 func (u *update) ListName() ListName { return u.target.List }
+
+func (u *update) Tag() string { return u.tag }
 
 func (u *update) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	e, err := list.findEntry(u.target)
@@ -63,6 +67,9 @@ func (u *update) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	}
 	if u.versionID != current.VersionID {
 		return nil, Result{}, newError(ErrVersionConflict, "its version is %q, not %.64q; read it again", current.VersionID, u.versionID)
+	}
+	if list.hasTag { // A whole earlier list has returned, with its versions.
+		return nil, Result{}, newError(ErrVersionConflict, "a later write has undone an equal update; %s", repetitionAdvice)
 	}
 	if err := u.validateChange(served, sent, references); err != nil {
 		return nil, Result{}, err

@@ -1,6 +1,8 @@
 package fhirapi
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -21,10 +23,31 @@ func checkWritableType(resourceType string) error {
 	return nil
 }
 
+// repetitionMinutes is the time for which a write without a request ID repeats an equal one.
+const repetitionMinutes = 15
+
+var repetitionAdvice = fmt.Sprintf("to make the same edit again within %d minutes, send a new Idempotency-Key", repetitionMinutes)
+
+// Sender says which writes with equal bodies are copies of one request.
+type Sender struct {
+	RequestID string // may be empty
+	TokenName string
+}
+
+// formatTag returns the same text for all copies of a request with body.
+func (s Sender) formatTag(body []byte) string {
+	if s.RequestID != "" {
+		return fmt.Sprintf("request %q %x", s.RequestID, sha256.Sum256(body))
+	}
+	return fmt.Sprintf("token %q %x", s.TokenName, sha256.Sum256(body))
+}
+
 // Write is a create or an update.
 type Write interface {
 	// ListName names the list that the write changes.
 	ListName() ListName
+	// Tag is the same for all copies of the request, or empty. The caller stores it outside the value; see Record.HasTag.
+	Tag() string
 	// Apply returns the value that must atomically replace that of list, or nil if the list needs no change, as when it
 	// has the effect of an earlier call. It may modify list.
 	Apply(list *List, now time.Time) (value []byte, result Result, err error)
@@ -38,7 +61,7 @@ type Result struct {
 
 // encodeChange returns the results of an Apply that has put stored into the Bundle of l.
 func (l *List) encodeChange(stored *fhir.Entry) ([]byte, Result, error) {
-	changed, err := newList(l.name, l.bundle, l.isIncomplete)
+	changed, err := newList(l.name, l.bundle, Record{IsIncomplete: l.isIncomplete})
 	if err != nil {
 		return nil, Result{}, err
 	}

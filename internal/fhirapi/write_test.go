@@ -48,7 +48,7 @@ func createResource(t *testing.T, record *Record, body, requestID string, ifNone
 func updateResource(t *testing.T, record *Record, served []byte, oldAndNew ...string) (Result, error) {
 	target, err := ParseTarget(collectStrings(served, "resourceType")[0], collectStrings(served, "id")[0])
 	requireError(t, err, nil)
-	write, err := ParseUpdate(target, []byte(strings.NewReplacer(oldAndNew...).Replace(string(served))), nil)
+	write, err := ParseUpdate(target, []byte(strings.NewReplacer(oldAndNew...).Replace(string(served))), nil, Sender{})
 	if err != nil {
 		return Result{}, err
 	}

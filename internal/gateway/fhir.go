@@ -186,15 +186,15 @@ func (c *call) parseFHIRWrite(request fhirapi.Request, body []byte) (fhirapi.Wri
 	if refusal := c.reserveMemory(memory, estimateParsing(len(body))); refusal != nil {
 		return nil, refusal
 	}
-	if request.Interaction == fhirapi.InteractionUpdate {
-		change, err := fhirapi.ParseUpdate(request.Target, body, c.request.Header["If-Match"])
-		return change, convertError(err)
-	}
 	requestID, refusal := parseOptionalRequestID(c.request.Header)
 	if refusal != nil {
 		return nil, refusal
 	}
 	sender := fhirapi.Sender{RequestID: removeQuotes(requestID), TokenName: c.client}
+	if request.Interaction == fhirapi.InteractionUpdate {
+		change, err := fhirapi.ParseUpdate(request.Target, body, c.request.Header["If-Match"], sender)
+		return change, convertError(err)
+	}
 	change, err := fhirapi.ParseCreation(request.Target.Type, body, c.request.Header["If-None-Exist"], sender)
 	return change, convertError(err)
 }
@@ -208,7 +208,7 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 		isImported, patientFailure = h.checkPatient(c, name)
 	}
 	update := func(current records.Record) (envelope.Plaintext, error) {
-		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), IsIncomplete: current.IsIncomplete()}
+		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), IsIncomplete: current.IsIncomplete(), HasTag: current.HasTag}
 		list, err := fhirapi.ParseList(name, record)
 		if err != nil {
 			return envelope.Plaintext{}, err
@@ -225,9 +225,12 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 		}
 		return envelope.Plaintext{Value: value}, err
 	}
-	_, failure = h.writeRecord(c, write{operation: operationPatch, key: name.Key(), value: body, update: update})
+	_, failure = h.writeRecord(c, write{operation: operationPatch, key: name.Key(), value: body, update: update, tag: change.Tag()})
 	if getOutcome(failure) == problemNotModified.Code {
 		failure = nil
+	}
+	if failure == nil && result.Resource.JSON == nil { // Two copies have drawn the same entry of the request table.
+		failure = problemOutcomeUnknown.withDetail("another copy of the request has taken effect; repeat it for the result")
 	}
 	return result, failure
 }

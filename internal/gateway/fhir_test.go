@@ -245,3 +245,23 @@ func TestRecordsRefuseASingleFHIRResource(t *testing.T) {
 		}
 	}
 }
+
+// 0.6 fhir-11, 0.6 user-12
+func TestLateFHIRCopyDoesNotUndoTheReturnOfAnEarlierList(t *testing.T) {
+	for _, firstID := range []string{"", "1"} {
+		f := newFHIRFixture(t)
+		created := f.sendFHIR(http.MethodPost, "AllergyIntolerance", peanutAllergy)
+		earlierList := string(f.store.records[allergies7].Value)
+		path := strings.TrimPrefix(created.Header().Get("Location"), "http://example.com/fhir/")
+		update := func(requestID string) *httptest.ResponseRecorder {
+			return f.sendFHIR(http.MethodPut, path, strings.Replace(created.Body.String(), "peanut", "walnut", 1), idempotencyKeyHeader, requestID)
+		}
+		requireFHIRBody(t, update(firstID), http.StatusOK, "walnut")
+		f.putRecord(allergies7, earlierList)
+		requireOutcome(t, update(firstID), 412, "precondition_failed")
+		requireFHIRBody(t, update("2"), http.StatusOK, "walnut")
+
+		f.putRecord(allergies7, `{"resourceType":"Bundle"}`)
+		requireOutcome(t, f.sendFHIR(http.MethodPost, "AllergyIntolerance", peanutAllergy), 409, "repeated_create")
+	}
+}

@@ -45,6 +45,7 @@ type memoryStore struct {
 	mutex   sync.Mutex
 	counter uint64
 	records map[string]maskstore.Record
+	tags    sync.Map // of the applied updates
 }
 
 func (s *memoryStore) begin(ctx context.Context, key string) error {
@@ -159,15 +160,19 @@ func (s *memoryStore) applyUpdate(ctx context.Context, request records.WriteRequ
 		if err := s.begin(ctx, request.Key); err != nil {
 			return records.Record{}, err
 		}
+		_, hasTag := s.tags.Load(request.Tag) // first, so that current has the effect of that update
 		s.mutex.Lock()
 		current := s.records[request.Key]
 		s.mutex.Unlock()
-		next, err := update.Func(records.Record{Version: current.Version, Plaintext: envelope.Plaintext{Value: current.Value}})
+		next, err := update.Func(records.Record{Version: current.Version, HasTag: hasTag, Plaintext: envelope.Plaintext{Value: current.Value}})
 		if err != nil {
 			return records.Record{}, err
 		}
 		request.Change = records.Put{Value: next.Value}
 		if record, err := s.applyWrite(ctx, request, &current.Version); !errors.Is(err, errVersionReplaced) {
+			if err == nil && request.Tag != "" {
+				s.tags.Store(request.Tag, true)
+			}
 			return record, err
 		}
 	}

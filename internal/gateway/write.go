@@ -17,6 +17,7 @@ type write struct {
 	value          []byte // the request's body
 	// update, unless nil, computes the new value in place of a JSON Patch.
 	update func(current records.Record) (envelope.Plaintext, error)
+	tag    string // see records.WriteRequest
 }
 
 // writeRecord executes w only after an audit entry has recorded the attempt.
@@ -66,7 +67,7 @@ func (h *handler) runWrite(c *call, w write, estimate memoryEstimate) (maskstore
 	if refusal != nil {
 		return maskstore.Version{}, refusal
 	}
-	request := records.WriteRequest{Key: w.key, Condition: c.conditions.convertForWrite(), RequestID: c.requestID, Actor: actor}
+	request := records.WriteRequest{Key: w.key, Condition: c.conditions.convertForWrite(), RequestID: c.requestID, Tag: w.tag, Actor: actor}
 	expectedBytes := 0
 	switch w.operation {
 	case operationPut:

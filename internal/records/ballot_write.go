@@ -56,6 +56,7 @@ func (w *write) newProposerRequest() proposer.Request {
 	switch change := w.Change.(type) {
 	case Update:
 		request.NeedsStableBase = true
+		request.Tag = w.computeStoredTag()
 	case Patch:
 		request.Patch = encodePatch(formatAuthor(Author{w.writer, w.Actor}), change.Text)
 		request.Batcher = w
@@ -93,6 +94,9 @@ func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (pr
 	}
 	if !w.Condition.holdsFor(current) {
 		return proposer.Effect{Outcome: requesttable.Conflict}, nil
+	}
+	if current.HasTag, err = w.findTag(base); err != nil {
+		return proposer.Effect{}, err
 	}
 	next, refusal, err := w.applyChange(current)
 	if err != nil || refusal != 0 {

@@ -23,6 +23,9 @@ type WriteRequest struct {
 	// RequestID, unless empty, is shared by all copies of a request that its caller or a proxy may repeat.
 	// Of the requests with the same RequestID, Key, Change and Condition, at most one takes effect.
 	RequestID string
+	// Tag, unless empty, marks an Update without a RequestID or a Condition, and sets Record.HasTag for later ones with
+	// the same Tag, whatever replaces the value meanwhile. Unlike a RequestID, it leaves a repetition's result to Func.
+	Tag string
 	// Actor names the person or program for whom the caller writes. The history shows it.
 	Actor string
 	// Guard, unless nil, is called after the write has selected its version and before it sends its

@@ -196,7 +196,8 @@ func (m *editModel) sendUpdate(name string, order *modelOrder) {
 		order.priorOrder = priorName
 		sent.SetValue("priorPrescription", []byte(`{"reference":"MedicationRequest/`+prior.servedID+`"}`))
 	}
-	write, err := fhirapi.ParseUpdate(fhirapi.Target{List: servedListName, Type: servedListName.Type, ID: order.servedID}, sent.Append(nil), nil)
+	target := fhirapi.Target{List: servedListName, Type: servedListName.Type, ID: order.servedID}
+	write, err := fhirapi.ParseUpdate(target, sent.Append(nil), nil, fhirapi.Sender{})
 	requireNoError(m.t, err)
 	m.applyWrite(write, name)
 }

@@ -97,6 +97,9 @@ func newCall(env Environment, request Request) *call {
 	c.startUnixNano = env.Now().UnixNano()
 	if request.ID == 0 && !request.IsUnconditional {
 		c.id = drawNonzero(env)
+		if request.Tag != 0 {
+			c.id = requesttable.AddTag(c.id, request.Tag)
+		}
 	}
 	if request.ID != 0 && request.expectsOneETag() {
 		c.lowerAnchor(request.Expected.Position())

@@ -12,6 +12,9 @@ type Request struct {
 	// ID, unless 0, is shared by all copies of the request, of which at most one takes effect. It must look random.
 	ID uint64
 
+	// Tag, unless 0, marks the entry of a conditional request without an ID; see requesttable.AddTag.
+	Tag uint64
+
 	// IsUnconditional replaces any version, and starts a new chain. Change then gets no current value,
 	// and must return one.
 	IsUnconditional bool

@@ -1,0 +1,22 @@
+package requesttable
+
+import (
+	"slices"
+	"time"
+)
+
+// A request without an ID has an entry with a random one. A tag replaces the high bits of that, so that the table
+// shows whether a request with the same tag has taken effect, but gives no request the result of another.
+
+// tagMask selects the 40 bits of an entry's ID that a tag replaces.
+const tagMask uint64 = 1<<64 - 1<<24
+
+// AddTag returns randomID with tag, which must look random too. The result is not 0.
+func AddTag(randomID, tag uint64) uint64 { return max((tag&tagMask)|(randomID&^tagMask), 1) }
+
+// HasTag reports whether t has an unexpired entry with tag.
+func (t *Table) HasTag(tag uint64, now time.Time) bool {
+	return slices.ContainsFunc(t.Entries, func(entry Entry) bool {
+		return entry.ID&tagMask == tag&tagMask && !isExpired(entry.UnixSeconds, now)
+	})
+}
