@@ -110,13 +110,13 @@ func convertReadResult(record records.Record, err error) (Record, error) {
 		return newRecord(record), ErrIncomplete
 	}
 	if !record.Exists() {
-		return Record{Version: cmp.Or(record.Version, records.NeverWritten)}, ErrNotFound
+		return Record{Version: cmp.Or(exportVersion(record.Version), records.NeverWritten)}, ErrNotFound
 	}
 	return newRecord(record), nil
 }
 
 func newRecord(record records.Record) Record {
-	return Record{Value: record.Value, Version: record.Version, Writer: record.Writer}
+	return Record{Value: record.Value, Version: exportVersion(record.Version), Writer: record.Writer}
 }
 
 // WaitUntilConnected connects to every server now, instead of in the background, and returns an

@@ -44,7 +44,14 @@ func (c *Client) History(ctx context.Context, request HistoryRequest) (History, 
 	if err := ValidateKey(request.Key); err != nil {
 		return History{}, err
 	}
-	return c.records.ReadHistory(ctx, request, nil)
+	found, err := c.records.ReadHistory(ctx, request, nil)
+	found.Next = exportVersion(found.Next)
+	for index := range found.Entries {
+		entry := &found.Entries[index]
+		entry.Version = exportVersion(entry.Version)
+		entry.Base = exportVersion(entry.Base)
+	}
+	return found, err
 }
 
 // GetVersion is Get for a version that History has listed. It returns ErrNotFound if that

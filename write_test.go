@@ -19,8 +19,12 @@ func testRepeatedRequestsTakeEffectOnce(t *testing.T, config maskstore.Config) {
 				request.IfVersion = &initial
 			}
 			version := must(first.Write(ctx, request))
-			if repeated := must(second.Write(ctx, request)); repeated.String() != version.String() {
+			if repeated := must(second.Write(ctx, request)); repeated != version {
 				t.Errorf("the repetition returned version %v, expected %v", repeated, version)
+			}
+			// 0.6 ballots-2 and promises-6
+			if current, _ := first.Get(ctx, request.Key); current.Version != version {
+				t.Errorf("Get returned the version %#v, expected %#v", current.Version, version)
 			}
 			must(first.Put(ctx, request.Key, []byte(`["later"]`)))
 			must(second.Write(ctx, request))

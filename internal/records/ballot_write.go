@@ -39,12 +39,17 @@ func (w *write) writeInBallots() (wire.Version, error) {
 func (w *write) newProposerRequest() proposer.Request {
 	request := proposer.Request{
 		Record:           w.id,
-		ID:               w.computeStoredRequestID(),
 		Expected:         w.Condition.OnlyVersion,
 		Change:           w.evaluateRequest,
 		Guard:            w.Guard,
 		RaisesHorizon:    w.FollowsLostWrites,
 		RestoredRequests: w.RestoredRequests,
+	}
+	if w.RequestID != "" {
+		ids := w.computeStoredRequestIDs()
+		request.ID = ids[0]
+		request.AliasIDs = ids[1:]
+		request.TablesBeginAt = w.getStartOfTables()
 	}
 	if request.Expected == NeverWritten {
 		request.Expected = wire.Version{}
@@ -76,13 +81,13 @@ func (w *write) newProposerRequest() proposer.Request {
 	return request
 }
 
-// computeStoredRequestID returns 0 if the request has no ID. Servers see the result, so it is an HMAC.
-func (w *write) computeStoredRequestID() uint64 {
-	if w.RequestID == "" {
-		return 0
+// computeStoredRequestIDs returns an ID for each result of listIdentities. Servers see them, so each is an HMAC.
+func (w *write) computeStoredRequestIDs() (ids []uint64) {
+	for _, identity := range w.listIdentities() {
+		digest := w.env.store.keyring.GetRecordID(identity + " " + w.id.String())
+		ids = append(ids, max(binary.BigEndian.Uint64(digest[:]), 1))
 	}
-	digest := w.env.store.keyring.GetRecordID(w.formatIdentity() + " " + w.id.String())
-	return max(binary.BigEndian.Uint64(digest[:]), 1)
+	return ids
 }
 
 // evaluateRequest is the proposer.Change of a request that depends on the record.

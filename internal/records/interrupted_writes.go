@@ -2,7 +2,6 @@ package records
 
 import (
 	"context"
-	"fmt"
 
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/proposer"
@@ -40,10 +39,7 @@ func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version)
 	if err != nil {
 		return false, err
 	}
-	table, err := requesttable.Decode(current.Table)
-	if err != nil {
-		return false, fmt.Errorf("request table of record %s: %w", id, err)
-	}
+	table, _ := requesttable.DecodeOrReplace(current.Table, current.Version.Position(), env.Now())
 	// The table knows nothing of the writes from before the activation of ballots. Only the logs show those.
 	switch clusterMap := s.coordinator.Map(); {
 	case !table.LastConditional.Less(slot.Position()), clusterMap.HasDeletedRegisters():

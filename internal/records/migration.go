@@ -1,8 +1,10 @@
 package records
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,7 +40,7 @@ func (w *write) findFrozenCopy() (version wire.Version, isFound bool, err error)
 	if w.RequestID == "" || !client.Map().HasFrozenLogs() {
 		return version, false, nil
 	}
-	request := auxiliary.Request{Record: w.id, ID: w.computeLogTag(), Expected: w.Condition.OnlyVersion}
+	request := auxiliary.Request{Record: w.id, Expected: w.Condition.OnlyVersion}
 	logIDs := request.ListLogIDs()
 	logs := make([]register.ReadResult, len(logIDs))
 	reads, ctx := errgroup.WithContext(coordinator.WithTrace(w.env.ctx, nil))
@@ -51,20 +53,34 @@ func (w *write) findFrozenCopy() (version wire.Version, isFound bool, err error)
 	if err := reads.Wait(); err != nil {
 		return version, false, err
 	}
-	for _, log := range logs {
-		version, isFound, err = request.FindInLog(log)
-		if err != nil {
-			return version, false, register.SetOutcome(register.ErrOutcomeUnknown, err)
-		}
-		if isFound {
-			break
+	for _, identity := range w.listIdentities() {
+		request.ID = w.computeLogTag(identity)
+		for _, log := range logs {
+			version, isFound, logErr := request.FindInLog(log)
+			if isFound {
+				return version, true, nil
+			}
+			err = cmp.Or(err, logErr)
 		}
 	}
-	return version, isFound, nil
+	if err != nil {
+		err = register.SetOutcome(register.ErrOutcomeUnknown, err)
+	}
+	return version, false, err
 }
 
-// computeLogTag returns the ID of the request in the logs of the auxiliary registers.
-func (w *write) computeLogTag() uint64 {
-	digest := w.env.store.keyring.GetRecordID(w.formatIdentity())
+// computeLogTag returns the ID of a request in the logs of the auxiliary registers.
+func (w *write) computeLogTag(identity string) uint64 {
+	digest := w.env.store.keyring.GetRecordID(identity)
 	return binary.BigEndian.Uint64(digest[:])
+}
+
+// getStartOfTables returns the argument for proposer.Request.TablesBeginAt. Until their deletion, the logs
+// of the auxiliary registers have the requests from before that time.
+func (w *write) getStartOfTables() time.Time {
+	const clockMargin = 24 * time.Hour // A version has its writer's time, and the map the administrator's.
+	if clusterMap := w.env.store.coordinator.Map(); clusterMap.HasDeletedRegisters() {
+		return clusterMap.BallotTime.Add(clockMargin)
+	}
+	return time.Time{}
 }

@@ -105,7 +105,7 @@ func (c Condition) holdsFor(current Record) bool {
 	return c.Holds == nil || c.Holds(cmp.Or(current.Version, NeverWritten), current.Exists())
 }
 
-// formatIdentity returns the text that all copies of r share. It includes the content, so that a reused
+// formatIdentity returns the text that the copies of r with the same spelling share. It includes the content, so that a reused
 // RequestID never acknowledges another edit. It is no valid key, because it is hashed like one.
 // Its hash is stored with the record, so its format must not change.
 func (r *WriteRequest) formatIdentity() string {

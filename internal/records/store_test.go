@@ -33,6 +33,7 @@ func TestStore(t *testing.T) {
 	runStoreTests(t, devcluster.Options{PartitionCount: 16}, map[string]storeTest{
 		"GrownValueIsReadOnlyWithMemory":    testGrownValueIsReadOnlyWithMemory,
 		"RegisterReadsAsNeverWritten":       testRegisterReadsAsNeverWritten,
+		"SpellingsOfARequestApplyOnce":      testSpellingsOfARequestApplyOnce,
 		"LargestValueIsStored":              testLargestValueIsStored,
 		"ValueUnderAnUnknownKeyIsCompleted": testValueUnderAnUnknownKeyIsCompleted,
 	})

@@ -49,7 +49,7 @@ var batchMutations = []Mutation{
 	},
 	{
 		Name: "batch-applies-two-copies", File: "batch.go",
-		Old: "!selectedIDs[other.ID] && ", New: "",
+		Old: "!isCopy && ", New: "(true || isCopy) && ",
 		Test: "TestBatchHasOnlyVouchedAndUndecidedPatches", NeedsSchedule: true,
 	},
 	{

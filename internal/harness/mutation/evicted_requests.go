@@ -12,7 +12,7 @@ func init() {
 	addBallotMutations("internal/protocol/proposer", []Mutation{
 		{
 			Name: "batch-applies-an-evicted-request", File: "announcement.go",
-			Old: "isEvicted && a.HasCopies", New: "isEvicted && false",
+			Old: "_, mayBeEvicted = table.Evicted.FindOutcome(id, now)", New: "mayBeEvicted = false",
 			Test: "TestBatchRetainsRequestsThatHaveCopies", NeedsSchedule: true,
 		},
 		{

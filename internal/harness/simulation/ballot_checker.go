@@ -159,6 +159,9 @@ func (s *simulation) addProposedVersion(r *record, options register.StoreOptions
 	if history := s.getBallotHistory(r, options.Epoch); history != nil {
 		history.highestBallot = wire.SelectHigherBallot(history.highestBallot, ballot)
 	}
+	if _, isReplaced := requesttable.DecodeOrReplace(options.Table, options.Version.Position(), startOfRun); isReplaced {
+		s.reportViolation(ViolationMalformed, "the next writer would replace the table of %v of %v", options.Version, r)
+	}
 	s.addTable(r, options.Table)
 	r.writes = append(r.writes, write{options.Version, options.Value})
 }

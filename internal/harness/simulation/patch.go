@@ -44,6 +44,7 @@ type patchCall struct {
 	lastRefusal uint16 // of the last document to which the caller itself applied the patch
 	// startedAt and endedAt count the history's events. endedAt is 0 unless the call has a result.
 	startedAt, endedAt int64
+	abandonedAt        int64 // likewise, when the call ended without a result
 	result             patchResult
 	isWithoutEffect    bool // the call has returned ErrUnavailable
 }
@@ -90,6 +91,8 @@ func (c *patchCall) run() {
 		c.result, c.endedAt = result, r.historyClock
 		s.counts[map[bool]string{true: CountPatches, false: CountRefusedPatches}[result.Refusal == 0]]++
 	case isInterruption(err):
+		r.historyClock++
+		c.abandonedAt = r.historyClock
 	case c.isStoppedByGeneration(err):
 		s.counts[CountUnknownPatches]++
 	default:
@@ -150,6 +153,9 @@ func (s *simulation) checkPatches(r *record) {
 			if deciders[c] != nil || c.isWithoutEffect || c.endedAt != 0 && c.result != expected {
 				s.reportViolation(ViolationNotLinearizable, "patch %d of %v has the outcome %+v, but it has another or its call returned %+v and %v",
 					slices.Index(r.patches, c), r, expected, c.result, c.progress.err)
+			}
+			if c.abandonedAt != 0 && c.abandonedAt < entry.startedAt {
+				s.reportViolation(ViolationNotLinearizable, "%v of %v applies a failed patch after one that began later", b.version, r)
 			}
 			deciders[c], entry.startedAt = b, max(entry.startedAt, c.startedAt)
 			if c.endedAt != 0 {

@@ -26,9 +26,9 @@ func (s *simulation) drawSmallCapacity() requesttable.Capacity {
 
 func (s *simulation) hasSmallTables() bool { return s.tableCapacity != requesttable.Capacity{} }
 
-// mayForgetRequests reports whether r has a new generation, or an entry of r can have expired by some writer's clock.
+// mayForgetRequests reports whether r has a new generation, or an entry of r can have expired.
 func (s *simulation) mayForgetRequests(r *record) bool {
-	mayExpire := s.queues.hasDivergentClocks || s.now > requesttable.Retention-time.Minute
+	mayExpire := s.now > requesttable.Retention-time.Minute
 	return s.getGeneration(r) != 0 || (r.ballots.hasHorizon && mayExpire)
 }
 

@@ -41,6 +41,7 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 		return nil
 	}
 	thresholds, senders := c.collection.Thresholds(), map[string]quorum.Set{}
+	c.vouchCount = thresholds.Vouch
 	var answered quorum.Set
 	recordAnswer := func(answer *TicketAnswer) {
 		if answer.Reply == nil || answer.Reply.State != wire.TicketHasTurn || answered.Contains(answer.Member) {
@@ -68,9 +69,9 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 	return vouched
 }
 
-// selectBatch returns the collected requests that the call may decide on base, in order of their times.
+// selectBatch returns the collected requests that the call may decide on base, in a valid order.
 func (c *call) selectBatch(base wire.Version, table *requesttable.Table) (members []batchMember) {
-	now, selectedIDs := c.env.Now().UnixNano(), map[uint64]bool{c.id: true}
+	selectedIDs := map[uint64]bool{c.id: true}
 	freeCount := c.countFreeIDs(table) - 1 // The call's own request may need one.
 	for _, sealed := range c.receiveCollection() {
 		other, isValid := decodeAnnouncement(c.request.Batcher.OpenAnnouncement(sealed))
@@ -83,14 +84,17 @@ func (c *call) selectBatch(base wire.Version, table *requesttable.Table) (member
 		if other.HasCopies && len(members) >= freeCount {
 			continue
 		}
-		isRecent := max(now-other.UnixNano, other.UnixNano-now) <= maxAnnouncementAge.Nanoseconds()
-		if isRecent && !selectedIDs[other.ID] && other.isUndecidedIn(table, c.env.Now()) && len(members) < wire.MaxBatchCount {
+		isCopy := slices.ContainsFunc(other.listIDs(), func(id uint64) bool { return selectedIDs[id] })
+		if !isCopy && other.isUndecidedIn(table, c.votedTime) && len(members) < wire.MaxBatchCount {
 			selectedIDs[other.ID] = true
 			members = append(members, batchMember{other, requesttable.Replaced})
 		}
 	}
 	slices.SortStableFunc(members, func(a, b batchMember) int { return cmp.Compare(a.UnixNano, b.UnixNano) })
-	return members
+	if c.request.IsUnconditional {
+		return members
+	}
+	return orderPatches(members, c.vouchCount)
 }
 
 // evaluateBatch is evaluateRequest, and adds the requests that the members have sent with the call's turn.
@@ -111,16 +115,12 @@ func (c *call) evaluateBatch(base register.ReadResult, table *requesttable.Table
 }
 
 // applyPatches returns the effect for the call's own patch, and the members that it has decided.
-// The earlier patches come first, because their callers may have given up before this call began.
 func (c *call) applyPatches(current register.ReadResult, slot wire.Version, members []batchMember) (Effect, []batchMember, error) {
 	var patches [][]byte
-	ownIndex := 0
 	for _, member := range members {
 		patches = append(patches, member.patch)
-		if member.UnixNano < c.ticket.takenAt.UnixNano() {
-			ownIndex++
-		}
 	}
+	ownIndex := c.findOwnIndex(members)
 	patches = slices.Insert(patches, ownIndex, c.request.Patch)
 	stored, outcomes, err := c.request.Batcher.ApplyPatches(current, slot, patches, ownIndex+1)
 	if err != nil {

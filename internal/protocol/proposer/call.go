@@ -3,6 +3,7 @@ package proposer
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
@@ -65,6 +66,10 @@ type call struct {
 	epoch      uint64
 	generation uint64 // of the record in that epoch
 
+	// votedTime is the members' time at the last Prepare. It alone decides when request IDs expire.
+	votedTime time.Time
+	start     callStart
+
 	// anchor, unless nil, is at or below the position of every entry that the request may have.
 	anchor *wire.Position
 	// targetCounter, in a plain write, is above the counter of every version that was chosen before the call. It is 0
@@ -89,6 +94,7 @@ type call struct {
 	announcement     []byte        // encrypted; nil unless other writers may decide the request
 	announcedBaseIDs []uint64      // of a patch's announcements so far
 	collection       TicketAnswers // brings the other writers' announcements with the current turn; may be nil
+	vouchCount       int           // b+1, as of the last collection
 }
 
 func newCall(env Environment, request Request) *call {
@@ -104,7 +110,7 @@ func newCall(env Environment, request Request) *call {
 	if request.ID != 0 && request.expectsOneETag() {
 		c.lowerAnchor(request.Expected.Position())
 	}
-	c.nextPrepare = register.PrepareOptions{NeedsValue: request.needsBaseValue(), StoredBytes: request.StoredBytes}
+	c.nextPrepare = register.PrepareOptions{NeedsValue: request.needsBaseValue(), StoredBytes: request.StoredBytes, AsksClocks: true}
 	return c
 }
 

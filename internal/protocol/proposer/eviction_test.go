@@ -82,3 +82,37 @@ func TestFullTableRefusesOnlyRequestsWithoutAnAnchor(t *testing.T) {
 		}
 	}
 }
+
+// 0.6 ballots-4
+func TestRequestThatWaitsBehindABurstStillApplies(t *testing.T) {
+	waiting := makeAnnouncement(kindReplaceable, 1, "")
+	waiting.HasCopies = true
+	waiting.Anchor = makeETag(1).Position()
+	env := newTurnEnvironment(requesttable.Table{Horizon: anchor}, 10, waiting)
+	env.prepares[0] = func() register.PrepareResult {
+		return register.PrepareResult{IsDeclined: true, Committed: waiting.Anchor}
+	}
+	env.stores = []bool{true, true}
+	result, err := env.runWrite(Request{ID: requestID, IsUnconditional: true, Batcher: concatenator{}, Guard: func() error { return nil }})
+	if err != nil || !result.Outcome.IsSuccess() {
+		t.Fatalf("Write returned %+v and %v, expected a success", result, err)
+	}
+	if table, _ := requesttable.Decode(env.sent[0].Table); len(table.Entries) != 2 {
+		t.Errorf("the table has %d entries, expected those of both requests", len(table.Entries))
+	}
+}
+
+// 0.6 ballots-5
+func TestBatchFollowsTheEvictionOfOtherRefusals(t *testing.T) {
+	for name, refusedAt := range map[string]time.Time{"retained": serverTime, "expired": serverTime.Add(-2 * requesttable.Retention)} {
+		var table requesttable.Table
+		for id := range uint64(requesttable.MaxEntryCount + 1) {
+			table.Entries = append(table.Entries, requesttable.NewEntry(100+id, refusedAt, requesttable.NewRefusal(1), makeETag(5)))
+		}
+		table.EvictEntries(serverTime, requesttable.MaxEntryCount)
+		env := newTurnEnvironment(table, 10, makeAnnouncement(kindPatch, 1, "+other"))
+		if _, err := env.runWrite(ownPatch); err != nil || string(env.sent[0].Value) != "own+other" {
+			t.Errorf("%s: Write returned %v and stored %q, expected both patches", name, err, env.sent[0].Value)
+		}
+	}
+}

@@ -11,9 +11,11 @@ import (
 // or the base unchanged.
 func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) {
 	base := prepared.Base
-	table, err := requesttable.Decode(base.Table)
-	if err != nil {
-		return nil, err
+	table, isReplaced := requesttable.DecodeOrReplace(base.Table, base.Version.Position(), c.votedTime)
+	if isLowered := table.LowerFutureTimes(c.votedTime); isReplaced || isLowered {
+		// The table must be stored even if it refuses this request, or it would do so for ever.
+		prepared.Base.Table = table.Encode()
+		return c.storeBase(&prepared, func(register.ReadResult) (*Result, error) { return nil, nil })
 	}
 	result, err := c.findResult(base, &table)
 	switch {
@@ -71,7 +73,7 @@ func (c *call) mayConfirmBase(p *proposal, err error) bool {
 
 // countFreeIDs returns the number of further requests without an anchor that table can retain.
 func (c *call) countFreeIDs(table *requesttable.Table) int {
-	return c.request.TableCapacity.RetainedCount - table.CountRetainedRequests(c.env.Now())
+	return c.request.TableCapacity.RetainedCount - table.CountRetainedRequests(c.votedTime)
 }
 
 // storeBase runs an empty ballot, which makes the base stable. It passes the stable version to conclude.
@@ -119,7 +121,7 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 
 // addEntries records p in table, and evicts the expired entries.
 func (c *call) addEntries(table *requesttable.Table, p *proposal) {
-	now := c.env.Now()
+	now := c.votedTime
 	if p.effect.Stored != nil {
 		table.AddUnknownRequests(c.request.RestoredRequests, p.etag, now)
 	}

@@ -62,7 +62,7 @@ func (c *call) selectChainStart(highestCounter uint64) wire.Version {
 // canRepeatProposal reports whether the open proposal is also a valid result of the request on base.
 func (c *call) canRepeatProposal(base wire.Version, table *requesttable.Table) bool {
 	switch {
-	case c.open == nil || !c.open.isBatchUndecidedIn(table, c.env.Now()):
+	case c.open == nil || !c.open.isBatchUndecidedIn(table, c.votedTime):
 		return false
 	case !c.request.needsBaseValue():
 		return c.open.etag.Counter > base.Counter

@@ -24,7 +24,7 @@ type Environment interface {
 	RepeatTicket(request *wire.Request, interval time.Duration, count int) (stop func())
 	// Sleep returns an error if the call is canceled, or reaches its deadline, within duration.
 	Sleep(duration time.Duration) error
-	// Now returns the wall-clock time. It orders concurrent plain writes, and decides when request IDs are evicted.
+	// Now returns the wall-clock time. It orders concurrent plain writes, and measures durations.
 	Now() time.Time
 	// Random returns a uniformly distributed number.
 	Random() uint64

@@ -106,7 +106,7 @@ func newTurnEnvironment(table requesttable.Table, senderCount int, announcements
 func makeAnnouncement(kind announcementKind, id uint64, patch string) announcement {
 	header := announcementHeader{Kind: kind, ID: id, Anchor: anchor, UnixNano: new(scriptedEnvironment).Now().UnixNano()}
 	header.BaseID = makeETag(5).ValueID()
-	return announcement{header, []byte(patch)}
+	return announcement{header, []byte(patch), makeLifetime(0, time.Second)}
 }
 
 func TestBatchHasOnlyVouchedAndUndecidedPatches(t *testing.T) {
@@ -236,16 +236,6 @@ func TestUncontendedWriteSendsNoTicket(t *testing.T) {
 	env.addPrepare(2, true, makeBase(1, 1))
 	if _, err := env.runWrite(ownPatch); err != nil || len(env.ticketRequests) > 0 {
 		t.Errorf("Write returned %v after the Ticket requests %+v, expected none", err, env.ticketRequests)
-	}
-}
-
-func TestPatchesOfABatchApplyInOrderOfTheirTimes(t *testing.T) {
-	earlier, later := makeAnnouncement(kindPatch, 1, "earlier,"), makeAnnouncement(kindPatch, 2, ",later")
-	earlier.UnixNano--
-	later.UnixNano++
-	env := newTurnEnvironment(requesttable.Table{}, 10, later, earlier)
-	if _, err := env.runWrite(ownPatch); err != nil || string(env.sent[0].Value) != "earlier,own,later" {
-		t.Errorf("Write returned %v and stored %q", err, env.sent[0].Value)
 	}
 }
 

@@ -1,6 +1,8 @@
 package proposer
 
 import (
+	"time"
+
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -11,6 +13,10 @@ type Request struct {
 	Record wire.RecordID
 	// ID, unless 0, is shared by all copies of the request, of which at most one takes effect. It must look random.
 	ID uint64
+	// AliasIDs are the IDs of the copies that spell the request in another way. A request that can join a batch has at most one.
+	AliasIDs []uint64
+	// TablesBeginAt, unless zero, is the time before which a copy may have taken effect without an entry.
+	TablesBeginAt time.Time
 
 	// Tag, unless 0, marks the entry of a conditional request without an ID; see requesttable.AddTag.
 	Tag uint64

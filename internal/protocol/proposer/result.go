@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
@@ -12,10 +13,7 @@ import (
 
 // concludeFromStable returns the result that a stable version, with its table, gives the call, or nil.
 func (c *call) concludeFromStable(stable register.ReadResult) (*Result, error) {
-	table, err := requesttable.Decode(stable.Table)
-	if err != nil {
-		return nil, err
-	}
+	table, _ := requesttable.DecodeOrReplace(stable.Table, stable.Version.Position(), c.votedTime)
 	result, err := c.findResult(stable, &table)
 	switch {
 	case err != nil:
@@ -39,11 +37,11 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 		return nil, nil
 	}
 	recorded := c.findRecordedResult(table, etag)
-	// If a fast clock has expired the entry of this call's own proposal, a failure may be that of a later copy.
+	// If a long pause has expired the entry of this call's own proposal, a failure may be that of a later copy.
 	if recorded != nil && (recorded.Outcome.IsSuccess() || c.request.isAnchored()) {
 		return recorded, nil
 	}
-	if c.anchor != nil && c.anchor.Less(table.Horizon) {
+	if c.anchor != nil && c.anchor.Less(table.Horizon) && !c.isRetainedIfEvicted() {
 		return nil, ErrEntryEvicted
 	}
 	if recorded != nil {
@@ -56,17 +54,41 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	if c.request.ID != 0 && current.Generation != 0 && mayBeLost(expected, etag, table) {
 		return nil, ErrEntryEvicted
 	}
+	if c.request.ID != 0 && c.request.mayPredateTable(etag, table) {
+		return nil, ErrEntryEvicted
+	}
 	// A replaced ETag never matches again, so every copy of the request gets this result without an entry.
 	return &Result{Outcome: requesttable.Conflict, ETag: etag}, nil
 }
 
-// findRecordedResult returns nil unless table, whose version has etag, has the request's ID.
+// isRetainedIfEvicted reports whether any entry that this call has caused is still among the entries or the evicted requests.
+func (c *call) isRetainedIfEvicted() bool {
+	age := max(c.votedTime.Sub(c.start.votedTime).Abs(), c.env.Now().Sub(c.start.receivedAt))
+	return !c.request.isAnchored() && age <= maxAnnouncementAge
+}
+
+// findRecordedResult returns nil unless table, whose version has etag, has the request's ID or an alias.
 func (c *call) findRecordedResult(table *requesttable.Table, etag wire.Version) *Result {
-	if entry, isFound := table.FindEntry(c.id); isFound {
+	result := c.findResultOfID(c.id, table, etag)
+	for _, id := range c.request.AliasIDs {
+		if result != nil && result.Outcome != requesttable.Unknown {
+			break
+		}
+		// Such a conflict is that of a caller who has named a value as an absence, or the reverse.
+		other := c.findResultOfID(id, table, etag)
+		if other != nil && (other.Outcome != requesttable.Conflict || !c.request.expectsOneETag()) {
+			result = other
+		}
+	}
+	return result
+}
+
+func (c *call) findResultOfID(id uint64, table *requesttable.Table, etag wire.Version) *Result {
+	if entry, isFound := table.FindEntry(id); isFound {
 		c.isDelegated = c.isDelegated || c.request.ID != 0
 		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}
 	}
-	outcome, isFound := table.Evicted.FindOutcome(c.id, c.env.Now())
+	outcome, isFound := table.Evicted.FindOutcome(id, c.votedTime)
 	if !isFound || c.request.isAnchored() {
 		return nil
 	}
@@ -85,6 +107,20 @@ func mayBeLost(expected, current wire.Version, table *requesttable.Table) bool {
 	}
 	isRecorded := slices.ContainsFunc(table.Entries, func(entry requesttable.Entry) bool { return isSameETag(entry.ETag, expected) })
 	return table.Horizon != wire.Position{} && !isRecorded
+}
+
+// mayPredateTable reports whether a copy of r may have replaced r.Expected while records had no request tables.
+func (r *Request) mayPredateTable(current wire.Version, table *requesttable.Table) bool {
+	isOld := func(etag wire.Version) bool { return time.Unix(0, etag.UnixNano).Before(r.TablesBeginAt) }
+	slot := r.Expected.NextSlot()
+	isSlotSkipped := current.Counter == slot.Counter && !isOld(current)
+	if !isOld(r.Expected) || current.Less(slot) || isSlotSkipped {
+		return false
+	}
+	return !slices.ContainsFunc(table.Entries, func(entry requesttable.Entry) bool {
+		hasTakenSlot := entry.Outcome == requesttable.Applied && entry.ETag.Position() == slot.Position()
+		return hasTakenSlot || isSameETag(entry.ETag, r.Expected)
+	})
 }
 
 // isSameETag ignores the part of the digests that the text of an ETag lacks.

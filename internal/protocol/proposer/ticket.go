@@ -127,7 +127,7 @@ func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) 
 		if !c.ticket.hasFailedStore {
 			arguments.RequestID = c.id
 		}
-		arguments.PatchBytes = c.request.countPatchBytes()
+		arguments.PatchBytes = c.countPatchBytes()
 		arguments.EndPosition = c.computeEndPosition()
 	}
 	return &wire.Request{Kind: wire.KindTicket, Record: c.request.Record, TicketID: c.ticket.id, Window: window, Ticket: arguments}

@@ -143,7 +143,7 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 	}
 	p := newPoll(answers.Thresholds())
 	p.acceptsInvitation = func(base wire.Version) bool {
-		return c.request.countPatchBytes() > 0 && !slices.Contains(c.announcedBaseIDs, base.ValueID())
+		return c.countPatchBytes() > 0 && !slices.Contains(c.announcedBaseIDs, base.ValueID())
 	}
 	var quorumDuration time.Duration // until the q-th answer, or until the last one if there are fewer
 	recordAnswer := func(answer *TicketAnswer) (isDecided bool) {

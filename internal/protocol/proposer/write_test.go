@@ -52,6 +52,7 @@ func (e *scriptedEnvironment) Prepare(_ wire.RecordID, options register.PrepareO
 	result := e.prepares[0]()
 	e.prepares = e.prepares[1:]
 	result.MaxStoredBytes = math.MaxInt
+	result.Clocks = makeClocks(0)
 	result.Base.Epoch = max(result.Base.Epoch, 1)
 	return result, nil
 }

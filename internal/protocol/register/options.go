@@ -21,6 +21,8 @@ type PrepareOptions struct {
 	// StoredBytes is the size of the value that the caller will store, as far as it is known.
 	// A member that lacks the space does not count, because a Store on too few members would block reads.
 	StoredBytes int
+	// AsksClocks requests PrepareResult.Clocks.
+	AsksClocks bool
 	// IsPruned says that a read has just completed, so the result never has NeedsPruning.
 	IsPruned bool
 	// FailureCount is the number of the call's failed attempts. It lengthens the wait for slow members.
@@ -63,6 +65,8 @@ type PrepareResult struct {
 	IsDeclined bool
 	// Committed is the (b+1)th highest position of the committed versions in the replies.
 	Committed wire.Position
+	// Clocks has each member's reading during the Prepare, which is zero if it has sent none.
+	Clocks []wire.Clocks
 }
 
 // StoreOptions are the arguments of a Store.

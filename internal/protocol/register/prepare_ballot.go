@@ -24,6 +24,7 @@ type memberSummary struct {
 	committed      wire.Position
 	maxStoredBytes int
 	writeRate      uint64
+	clocks         wire.Clocks
 }
 
 func (p *Prepare) hasBallot() bool { return !p.ballot.IsZero() }
@@ -66,7 +67,9 @@ func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
 	if reply.HasReaders {
 		p.withReaders.Add(member)
 	}
-	p.summaries[member] = memberSummary{reply.Counter, reply.PendingCount, reply.Committed.Position(), math.MaxInt, reply.WriteRate}
+	p.summaries[member] = memberSummary{
+		reply.Counter, reply.PendingCount, reply.Committed.Position(), math.MaxInt, reply.WriteRate, reply.Clocks,
+	}
 	if reply.RefusedValueBytes != 0 {
 		p.summaries[member].maxStoredBytes = int(reply.RefusedValueBytes) - 1
 	}
@@ -200,6 +203,12 @@ func (p *Prepare) addSummary(result *PrepareResult) {
 	for member := range p.answered.All {
 		positions = append(positions, p.summaries[member].committed)
 		sizes = append(sizes, p.summaries[member].maxStoredBytes)
+	}
+	if p.options.AsksClocks {
+		result.Clocks = make([]wire.Clocks, len(p.summaries))
+		for member := range p.answered.All {
+			result.Clocks[member] = p.summaries[member].clocks
+		}
 	}
 	if index := len(sizes) - p.pages.thresholds.WriteQuorum; index >= 0 {
 		slices.Sort(sizes)

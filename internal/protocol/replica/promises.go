@@ -27,6 +27,10 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 		s.reply.WriteRate = r.turns.GetWriteRate(now, request.Record)
 		s.reply.HasReaders = r.subscriptions.countOpen(now, request.Record) >= minHotReaderCount
 	}
+	if request.AsksClocks {
+		s.reply.Clocks.UnixMicro = uint64(r.options.GetReportedTime().UnixMicro())
+		s.reply.Clocks.MonotonicMicro = r.opening.OpeningID + uint64(now.Microseconds())
+	}
 	r.sendReply(responder, &s.reply, status)
 }
 
@@ -37,6 +41,9 @@ func (r *Replica) makePromise(
 ) (selected storedVersion, status wire.Status) {
 	if !p.acceptor.HasFloor() {
 		return selected, wire.StatusNoFloor
+	}
+	if r.exceedsNumberLimit(request) {
+		return selected, wire.StatusInvalid
 	}
 	// settle writes a suspended record without a Prepare, so no agent may start a ballot meanwhile.
 	if _, isSuspended := r.Map().Recovery.FindSuspension(request.Record); isSuspended && role == pki.RoleRepair {

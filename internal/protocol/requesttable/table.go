@@ -12,7 +12,7 @@ import (
 const (
 	// Retention is the age above which a writer evicts an entry.
 	Retention = 15 * time.Minute
-	// MinEntryCount entries are kept whatever their age.
+	// The last MinEntryCount entries, and the last MinEntryCount writes, are kept whatever their age.
 	MinEntryCount = 4
 	// MaxEntryCount is the most entries in a table.
 	MaxEntryCount = 1024
@@ -56,7 +56,7 @@ func (o Outcome) IsSuccess() bool { return o == Applied || o == Replaced }
 // Entry is the result of one request.
 type Entry struct {
 	ID uint64
-	// UnixSeconds is the clock of the writer that added the entry. It affects only eviction.
+	// UnixSeconds is the members' time when a writer added the entry. It affects only eviction.
 	UnixSeconds uint32
 	Outcome     Outcome
 	// ETag is the record's after the request, with only the first 8 bytes of its digest.
@@ -86,7 +86,7 @@ type Table struct {
 	Evicted EvictedRequests
 	// Horizon is the position of the last evicted entry. The table has every entry with a higher position.
 	Horizon wire.Position
-	// RefusalHorizon is the position of the last evicted entry whose outcome is a refusal.
+	// RefusalHorizon is the position of the last anchored refusal that was evicted before it expired.
 	RefusalHorizon wire.Position
 	// LastConditional is the position of the last conditional write that changed the value.
 	LastConditional wire.Position
@@ -138,19 +138,43 @@ func (t *Table) CountRetainedRequests(now time.Time) int {
 // It also removes the expired fingerprints.
 func (t *Table) EvictEntries(now time.Time, maxCount int) {
 	t.Evicted.removeExpired(now)
-	for len(t.Entries) > min(MinEntryCount, maxCount) {
+	var keptWrites []Entry
+	firstKeptWrite := t.findLastWrites(min(MinEntryCount, maxCount/2))
+	for index := 0; len(t.Entries) > min(MinEntryCount, maxCount-len(keptWrites)); index++ {
 		oldest := t.Entries[0]
-		if !isExpired(oldest.UnixSeconds, now) && len(t.Entries) <= maxCount {
-			return
-		}
-		if oldest.needsRetention(now) {
-			t.Evicted.AddEntry(&oldest)
-		}
-		t.RaiseHorizon(oldest.ETag.Position())
-		if _, isRefusal := oldest.Outcome.RefusalCode(); isRefusal {
-			t.RefusalHorizon = oldest.ETag.Position()
+		if !isExpired(oldest.UnixSeconds, now) && len(keptWrites)+len(t.Entries) <= maxCount {
+			break
 		}
 		t.Entries = t.Entries[1:]
+		if index >= firstKeptWrite && oldest.mayBeWrite() {
+			keptWrites = append(keptWrites, oldest)
+		} else {
+			t.recordEviction(oldest, now)
+		}
+	}
+	t.Entries = slices.Insert(t.Entries, 0, keptWrites...)
+}
+
+func (e *Entry) mayBeWrite() bool { return e.Outcome.IsSuccess() || e.Outcome == Unknown }
+
+// findLastWrites returns the index from which t.Entries has at most count writes.
+func (t *Table) findLastWrites(count int) (index int) {
+	for index = len(t.Entries); index > 0 && count > 0; index-- {
+		if t.Entries[index-1].mayBeWrite() {
+			count--
+		}
+	}
+	return index
+}
+
+func (t *Table) recordEviction(oldest Entry, now time.Time) {
+	if oldest.needsRetention(now) {
+		t.Evicted.AddEntry(&oldest)
+	}
+	t.RaiseHorizon(oldest.ETag.Position())
+	isDroppedEarly := oldest.IsAnchored && !isExpired(oldest.UnixSeconds, now)
+	if _, isRefusal := oldest.Outcome.RefusalCode(); isRefusal && isDroppedEarly {
+		t.RefusalHorizon = oldest.ETag.Position()
 	}
 }
 

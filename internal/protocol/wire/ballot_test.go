@@ -14,7 +14,7 @@ var (
 	editedVersion   = Version{Counter: 2, Sequence: 4, Origin: 5, RecordBallot: exclusiveBallot, TableDigest: TableDigest{6}}
 
 	ballotRequests = []Request{
-		{Kind: KindQuery, Minimum: exclusiveBallot, ValueChoice: ValueHighest, TableChoice: TableSmall, AsksLoad: true},
+		{Kind: KindQuery, Minimum: exclusiveBallot, ValueChoice: ValueHighest, TableChoice: TableSmall, AsksLoad: true, AsksClocks: true},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, Cursor: MaxVersion, TicketID: 7, MinTurn: time.Millisecond},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), Table: []byte("table"), HighestRound: 301},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), PriorInspection: Inspection{OpeningID: 7, Number: 300}},
@@ -30,7 +30,7 @@ var (
 	}
 	ballotReplies = []Reply{
 		{Kind: KindQuery, Counter: 1, Promise: plainVersion.RecordBallot},
-		{Kind: KindQuery, Counter: 1, Promise: plainVersion.RecordBallot, WriteRate: 2000, HasReaders: true},
+		{Kind: KindQuery, Counter: 1, Promise: plainVersion.RecordBallot, WriteRate: 2000, HasReaders: true, Clocks: Clocks{1, 2}},
 		{Kind: KindQuery, Status: StatusDeclined, Promise: exclusiveBallot, HasPage: true, Committed: editedVersion},
 		{Kind: KindPrepare, Promise: exclusiveBallot, Committed: plainVersion, Versions: []Version{editedVersion}, Table: []byte("table")},
 		{Kind: KindPrepare, Status: StatusNoFloor},

@@ -23,6 +23,7 @@ const (
 	fieldAsksLoad
 	fieldIsRoutine
 	fieldAsksTermChanges
+	fieldAsksClocks
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -36,6 +37,7 @@ const (
 	fieldListDigest
 	fieldWriteRate
 	fieldHasReaders
+	fieldClocks
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -61,6 +63,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.AsksLoad, fieldAsksLoad)
 	fields.addIf(r.IsRoutine, fieldIsRoutine)
 	fields.addIf(r.AsksTermChanges, fieldAsksTermChanges)
+	fields.addIf(r.AsksClocks, fieldAsksClocks)
 	return fields
 }
 
@@ -77,6 +80,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.Kind == KindList && r.Control != nil && r.Control.ListDigest != ListDigest{}, fieldListDigest)
 	fields.addIf(r.WriteRate != 0, fieldWriteRate)
 	fields.addIf(r.HasReaders, fieldHasReaders)
+	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
 	return fields
 }
 
@@ -131,6 +135,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.AsksListDigest = fields.contains(fieldAsksListDigest)
 		r.IsRoutine = fields.contains(fieldIsRoutine)
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
+		r.AsksClocks = fields.contains(fieldAsksClocks)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
 		r.IsReplaced = fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
@@ -156,6 +161,10 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	}
 	if fields.contains(fieldWriteRate) {
 		c.codeVarint(&r.WriteRate)
+	}
+	if fields.contains(fieldClocks) {
+		c.codeUint64(&r.Clocks.UnixMicro)
+		c.codeUint64(&r.Clocks.MonotonicMicro)
 	}
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)

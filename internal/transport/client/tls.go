@@ -61,6 +61,7 @@ type tlsConnection struct {
 	lastSendAt      time.Duration
 	lastDeadline    time.Duration
 	firstID, lastID uint64 // of the requests that were queued; 0 if there were none
+	followUpLimit   int32  // replyLimit never falls below it
 	retirementTimer *time.Timer
 }
 
@@ -106,6 +107,17 @@ func (h *Host) getTLSConfig(serverID string) *tls.Config {
 	return config.(*tls.Config)
 }
 
+// expectReply counts request as unanswered, and updates the limit of a frame's size. The caller holds t.mutex.
+func (t *tlsConnection) expectReply(request *wire.Request) {
+	limit := int32(request.GetReplyLimit())
+	if request.Kind == wire.KindTicket { // Its follow-up may carry announcements, and may arrive at any later time.
+		t.followUpLimit = max(t.followUpLimit, limit)
+	}
+	if isOnly := t.unansweredCount.Add(1) == 1; isOnly || limit > t.replyLimit.Load() {
+		t.replyLimit.Store(max(limit, t.followUpLimit))
+	}
+}
+
 func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -129,10 +141,7 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
 	numbered.Deadline = t.serverClock.ConvertDeadline(attempt.Deadline)
 	if request.Kind != wire.KindCommit {
-		isOnly := t.unansweredCount.Add(1) == 1
-		if limit := int32(request.GetReplyLimit()); isOnly || limit > t.replyLimit.Load() {
-			t.replyLimit.Store(limit)
-		}
+		t.expectReply(request)
 	}
 	t.requestCount.Add(1)
 	t.Enqueue(attempt.ID, attempt.Deadline, func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })

@@ -1,0 +1,126 @@
+package proposer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const year = 365 * 24 * time.Hour
+
+var serverTime = time.Unix(1000, 0)
+
+// makeClocks returns the readings of ten members, at elapsed after serverTime.
+func makeClocks(elapsed time.Duration) (readings []wire.Clocks) {
+	for member := range uint64(10) {
+		monotonic := (member+1)<<40 + uint64(elapsed.Microseconds())
+		readings = append(readings, wire.Clocks{UnixMicro: uint64(serverTime.Add(elapsed).UnixMicro()), MonotonicMicro: monotonic})
+	}
+	return readings
+}
+
+func makeLifetime(start, minDuration time.Duration) lifetime {
+	measured := lifetime{minDuration: minDuration}
+	for _, reading := range makeClocks(start) {
+		measured.startMicros = append(measured.startMicros, reading.MonotonicMicro)
+	}
+	return measured
+}
+
+// makeFullTable returns count entries of unanchored writes at addedAt, with the IDs from 1.
+func makeFullTable(count uint64, addedAt time.Time) (table requesttable.Table) {
+	for id := range count {
+		table.Entries = append(table.Entries, requesttable.NewEntry(id+1, addedAt, requesttable.Applied, makeETag(1)))
+	}
+	return table
+}
+
+// 0.6 core-1, core-6 and core-10
+func TestWritersClockNeitherDatesNorExpiresRequests(t *testing.T) {
+	for _, offset := range []time.Duration{-16 * time.Minute, 16 * time.Minute, year} {
+		env := &scriptedEnvironment{clockOffset: offset, stores: []bool{true}}
+		env.addPrepare(3, true, makeState(makeETag(2), 2, makeFullTable(10, serverTime)))
+		if _, err := env.runWrite(Request{ID: requestID}); err != nil {
+			t.Fatal(err)
+		}
+		table, _ := requesttable.Decode(env.sent[0].Table)
+		if entry, _ := table.FindEntry(requestID); len(table.Entries) != 11 || int64(entry.UnixSeconds) != serverTime.Unix() {
+			t.Errorf("with an offset of %v the table has %d entries and %+v, expected 11 and the servers' time", offset, len(table.Entries), entry)
+		}
+	}
+}
+
+func TestLiarsAndOneWrongClockDoNotMoveTheTime(t *testing.T) {
+	for _, offset := range []time.Duration{-year, year} {
+		readings := slices.Concat(makeClocks(0)[:5], makeClocks(offset)[:3], make([]wire.Clocks, 2))
+		if voted := voteOnTime(readings, serverTime.Add(offset)); !voted.Equal(serverTime) {
+			t.Errorf("with an offset of %v the time is %v, expected %v", offset, voted, serverTime)
+		}
+	}
+}
+
+// 0.6 core-6
+func TestTableFromTheFutureIsRedatedEvenIfItIsFull(t *testing.T) {
+	env := &scriptedEnvironment{stores: []bool{true}}
+	env.addPrepare(3, true, makeState(makeETag(2), 2, makeFullTable(4, serverTime.Add(year))))
+	env.addPrepare(4, true, env.getFirstSent)
+	_, err := env.runWrite(Request{ID: requestID, TableCapacity: requesttable.Capacity{EntryCount: 4, RetainedCount: 4}})
+	if !errors.Is(err, ErrTableFull) || len(env.sent) != 1 {
+		t.Fatalf("Write returned %v after %d Stores, expected a full table after one", err, len(env.sent))
+	}
+	table, _ := requesttable.Decode(env.sent[0].Table)
+	if count := table.CountRetainedRequests(serverTime.Add(requesttable.Retention + time.Minute)); count != 0 {
+		t.Errorf("the table retains %d requests after the retention, expected 0", count)
+	}
+}
+
+// 0.6 core-2
+func TestFailedPatchPrecedesThoseThatBeganLater(t *testing.T) {
+	failed, later := makeAnnouncement(kindPatch, 1, "failed,"), makeAnnouncement(kindPatch, 2, "later,")
+	failed.lifetime = makeLifetime(-2*time.Second, 100*time.Millisecond)
+	later.lifetime = makeLifetime(-time.Second, 100*time.Millisecond)
+	// The wall clocks and two liars state the opposite order.
+	failed.UnixNano += time.Second.Nanoseconds()
+	copy(failed.lifetime.startMicros, makeLifetime(time.Second, 0).startMicros[:2])
+	env := newTurnEnvironment(requesttable.Table{}, 10, later, failed)
+	env.clockOffset = -5 * time.Second
+	if _, err := env.runWrite(ownPatch); err != nil || string(env.sent[0].Value) != "failed,later,own" {
+		t.Errorf("Write returned %v and stored %q, expected the order of the calls", err, env.sent[0].Value)
+	}
+}
+
+func TestPatchWithoutAProvenPositionWaitsForTheNextBatch(t *testing.T) {
+	first, restarted := makeAnnouncement(kindPatch, 1, "first,"), makeAnnouncement(kindPatch, 2, "restarted,")
+	first.lifetime = makeLifetime(-time.Second, 0)
+	restarted.lifetime = makeLifetime(time.Hour, 0)
+	env := newTurnEnvironment(requesttable.Table{}, 10, first, restarted)
+	if _, err := env.runWrite(ownPatch); err != nil || string(env.sent[0].Value) != "first,own" {
+		t.Errorf("Write returned %v and stored %q, expected no patch with the readings of other runs", err, env.sent[0].Value)
+	}
+}
+
+// 0.6 access-7
+func TestInvalidTableIsReplaced(t *testing.T) {
+	distant := requesttable.Table{Horizon: makeETag(9).Position()}
+	for name, encoded := range map[string][]byte{"malformed": {1, 0xff}, "horizon above its version": distant.Encode()} {
+		base := makeBase(2, 2)()
+		base.Table = encoded
+		newEnvironment := func() *scriptedEnvironment {
+			env := &scriptedEnvironment{stores: []bool{true, true}}
+			env.addPrepare(3, true, func() register.ReadResult { return base })
+			env.addPrepare(4, true, env.getFirstSent)
+			return env
+		}
+		if result, err := newEnvironment().runWrite(Request{Expected: makeETag(2)}); err != nil || !result.Outcome.IsSuccess() {
+			t.Errorf("%s: Write returned %+v and %v, expected a success", name, result, err)
+		}
+		if _, err := newEnvironment().runWrite(Request{ID: requestID}); !errors.Is(err, ErrEntryEvicted) {
+			t.Errorf("%s: a request that may be a copy returned %v, expected %v", name, err, ErrEntryEvicted)
+		}
+	}
+}
