@@ -158,7 +158,7 @@ var roundMutations = []Mutation{
 	},
 	{
 		Name: "further-pages-come-from-reads", File: "read_pages.go",
-		Old: "r.prepare != nil", New: "r.prepare != nil && cursor.IsZero()",
+		Old: "r.prepare != nil {", New: "r.prepare != nil && cursor.IsZero() {",
 		Test: "TestFurtherPagesComeFromPrepares", NeedsSchedule: true,
 	},
 	{

@@ -8,6 +8,21 @@ func init() {
 
 var batchMutations = []Mutation{
 	{
+		Name: "batch-needs-no-proof-of-its-order", File: "clocks.go",
+		Old: "voteCount >= vouchCount", New: "true",
+		Test: "TestFailedPatchPrecedesThoseThatBeganLater", NeedsSchedule: true,
+	},
+	{
+		Name: "writer-uses-its-own-clock", File: "clocks.go",
+		Old: "voteOnTime(readings, now)", New: "now",
+		Test: "TestWritersClockNeitherDatesNorExpiresRequests", NeedsSchedule: true,
+	},
+	{
+		Name: "unchanged-value-needs-no-ballot", File: "exclusive.go",
+		Old: " && !c.mayConfirmBase(p, err)", New: "",
+		Test: "TestCallThatStoresNoValueExcludesEarlierWrites", NeedsSchedule: true,
+	},
+	{
 		Name: "announcement-needs-one-sender", File: "batch.go",
 		Old: "members.Len() == thresholds.Vouch", New: "members.Len() == 1",
 		Test: "TestBatchHasOnlyVouchedAndUndecidedPatches",

@@ -32,10 +32,32 @@ func (a *adversary) answerWriter(c *call, selected strategy) *wire.Reply {
 	}
 	reply.HasPage = c.request.Kind == wire.KindQuery && isEdited
 	reply.Promise = a.predictPromise(request, minimum)
+	if a.pagesWithoutEnd() && c.request.Kind == wire.KindPrepare {
+		versions := inventPage(request.Cursor, c.server.index)
+		return &wire.Reply{Promise: reply.Promise, Versions: versions, IsTruncated: len(versions) > 0}
+	}
 	if selected == inventState {
 		a.distortPromise(reply)
 	}
 	return reply
+}
+
+// pagesWithoutEnd selects the seeds in which the liars lower the bound of each Prepare by excluding each other's inventions.
+func (a *adversary) pagesWithoutEnd() bool { return a.sim.seed%16 == 7 }
+
+// inventPage returns a full page below cursor, of versions that only the server with serverIndex lists.
+func inventPage(cursor wire.Version, serverIndex int) (versions []wire.Version) {
+	const stride = 256
+	ballot, highest := wire.RecordBallot{Term: inflatedNumber, Nonce: 1}, uint64(inflatedNumber)
+	if cursor.RecordBallot == ballot {
+		highest = cursor.Counter / stride * stride
+	} else if cursor.RecordBallot.Less(ballot) {
+		return nil
+	}
+	for distance := uint64(wire.PageSize); distance > 0; distance-- {
+		versions = append(versions, wire.Version{RecordBallot: ballot, Counter: highest - distance*stride + uint64(serverIndex)})
+	}
+	return versions
 }
 
 // predictPromise returns the ballot that one of the correct members has promised, or will promise, for minimum.
@@ -77,7 +99,8 @@ func (a *adversary) addBallotLies(c *call, selected strategy, reply *wire.Reply)
 		reply.WriteRate = inflatedNumber
 		reply.HasReaders = true
 	}
-	if request.AsksClocks { // The monotonic clock runs backward, and the wall clock is a year off.
+	if request.AsksClocks && (request.Kind == wire.KindPrepare || reply.HasPage) {
+		// The monotonic clock runs backward, and the wall clock is a year off.
 		const yearMicros = 365 * 24 * 3600e6
 		reply.Clocks.MonotonicMicro = uint64(c.server.index+1)<<48 - 2*uint64(a.sim.now.Microseconds())
 		reply.Clocks.UnixMicro = uint64(startOfRun.UnixMicro() + yearMicros*int64(1-a.sim.seed%2*2))

@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // The counts of the patches.
@@ -79,7 +80,7 @@ func (c *patchCall) run() {
 	r.historyClock++
 	r.patches, c.startedAt = append(r.patches, c), r.historyClock
 	patch := binary.BigEndian.AppendUint32(nil, uint32(index))
-	result, err := c.runPatch(patch)
+	result, err := c.runCopies(patch)
 	if c.host.err != nil {
 		return
 	}
@@ -102,6 +103,24 @@ func (c *patchCall) run() {
 	if c.progress.onDone != nil {
 		c.progress.onDone()
 	}
+}
+
+// runCopies repeats a patch that has a caller's ID, once, if its first copy is interrupted.
+func (c *patchCall) runCopies(patch []byte) (patchResult, error) {
+	if c.repetition == nil {
+		return c.runPatch(patch)
+	}
+	c.repetition.startedAt = c.startedAt
+	result, err := c.runPatch(patch)
+	if !isInterruption(err) || c.host.err != nil || c.host.sim.getGeneration(c.record) != 0 {
+		return result, err
+	}
+	c.hasCrashed = false
+	c.deadline = task.NoDeadline
+	if result, err = c.runPatch(patch); err != nil {
+		err = register.SetOutcome(register.ErrOutcomeUnknown, err) // The first copy may still take effect.
+	}
+	return result, err
 }
 
 func (c *patchCall) newBatch(current register.ReadResult) *batch {

@@ -53,6 +53,9 @@ func (r *run) startPatchBurst(clients []*host, record *record, w workload) {
 	schedule(3+r.random.IntN(5), spread, func(client *host) {
 		c := client.newPatchCall(record)
 		c.isRefused = func(state uint64) bool { return state%100 < refusalPercent }
+		if r.seed%8 == 4 && !r.hasSmallTables() {
+			c.repetition = &repetition{id: r.random.Uint64() | 1}
+		}
 		r.addQueueFaults(c.queuedCall, w)
 		r.operations = append(r.operations, c.start(drawTimeout()).progress)
 	})

@@ -116,6 +116,7 @@ func (e *execution) runPlainWrite() {
 		// The history has only the last value, so an earlier one that takes effect is a violation.
 		entry.version = slot
 		entry.version.Digest = sha256.Sum256(value)
+		entry.attempts = append(entry.attempts, entry.version)
 		return proposer.Effect{Stored: value}, nil
 	}
 	request.TableCapacity = c.host.sim.tableCapacity
@@ -202,6 +203,9 @@ var errExplained = errors.New("explained")
 // runPatch applies the patch of c in a ballot.
 func (c *patchCall) runPatch(patch []byte) (patchResult, error) {
 	request := proposer.Request{Record: c.record.id, Patch: patch, Batcher: batcher{c.record, c}}
+	if c.repetition != nil {
+		request.ID = c.repetition.id
+	}
 	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 		stored, outcomes, err := request.Batcher.ApplyPatches(current, slot, [][]byte{patch}, 1)
 		return proposer.Effect{Stored: stored, Outcome: outcomes[0]}, err

@@ -13,7 +13,8 @@ import (
 // maxComparableDistance separates the monotonic readings of one run of a server from those of another run or server.
 const maxComparableDistance = 10 * time.Minute
 
-// voteOnTime returns the median of the members' wall clocks. ownTime only selects between two middle ones.
+// voteOnTime returns the median of the members' wall clocks. ownTime selects between two middle ones.
+// It also stands in for members of an earlier release, which send none, so that liars are never the majority.
 func voteOnTime(readings []wire.Clocks, ownTime time.Time) time.Time {
 	times := make([]int64, 0, len(readings)+1)
 	for _, reading := range readings {
@@ -21,7 +22,7 @@ func voteOnTime(readings []wire.Clocks, ownTime time.Time) time.Time {
 			times = append(times, int64(reading.UnixMicro))
 		}
 	}
-	if len(times)%2 == 0 {
+	for len(times) <= len(readings)/2 || len(times)%2 == 0 {
 		times = append(times, ownTime.UnixMicro())
 	}
 	slices.Sort(times)

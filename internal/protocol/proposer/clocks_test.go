@@ -64,6 +64,13 @@ func TestLiarsAndOneWrongClockDoNotMoveTheTime(t *testing.T) {
 	}
 }
 
+func TestLiarsDoNotSetTheTimeAmongMembersThatSendNone(t *testing.T) {
+	readings := slices.Concat(makeClocks(year)[:2], make([]wire.Clocks, 8))
+	if voted := voteOnTime(readings, serverTime); !voted.Equal(serverTime) {
+		t.Errorf("the time is %v, expected the caller's %v", voted, serverTime)
+	}
+}
+
 // 0.6 core-6
 func TestTableFromTheFutureIsRedatedEvenIfItIsFull(t *testing.T) {
 	env := &scriptedEnvironment{stores: []bool{true}}

@@ -108,10 +108,12 @@ func (p *Prepare) selectBallot() {
 		if p.checkSupport(ballot, p.answered) {
 			p.finish(PrepareResult{IsPromised: true, Ballot: ballot, StoreDelay: p.drawStoreDelay()})
 		}
-	case !r.hasWaitExpired(available, max(missingCount, 1), p.options.FailureCount, &p.quorumAnsweredAt):
 	case missingCount <= 0 && !p.hasAligned:
-		p.alignPromises()
-	default:
+		// The longer waits of later attempts would outlast the writer's turn, and the alignment needs no further member.
+		if r.hasWaitExpired(available, 1, 0, &p.quorumAnsweredAt) {
+			p.alignPromises()
+		}
+	case r.hasWaitExpired(available, max(missingCount, 1), p.options.FailureCount, &p.quorumAnsweredAt):
 		p.finish(PrepareResult{})
 	}
 }

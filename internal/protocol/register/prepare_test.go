@@ -149,3 +149,17 @@ func TestLiarsCannotInflateTheNextBallot(t *testing.T) {
 		}
 	}
 }
+
+// simulator-42. A writer that waited for the silent members would lose its turn before it asks again.
+func TestLateAttemptAlignsThePromisesWithoutALongerWait(t *testing.T) {
+	f, _ := startPrepare(t, PrepareOptions{FailureCount: 20})
+	base, startedAt := makeEdit(1, 1), f.now
+	f.answer(wire.KindPrepare, makePromise(2, base), 0, 1, 2, 3)
+	f.answer(wire.KindPrepare, makePromise(3, base), 4, 5, 6)
+	for len(f.unanswered) == 2 {
+		f.tick()
+	}
+	if minimum, elapsed := f.findRequest(wire.KindPrepare).Minimum, f.now-startedAt; minimum.Round <= 3 || elapsed > f.group.Plan.HedgeDelay {
+		t.Errorf("the next Prepare has the minimum %v after %v, expected a round above 3 within the hedge delay", minimum, elapsed)
+	}
+}

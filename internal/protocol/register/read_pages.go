@@ -16,6 +16,9 @@ const (
 	maxCollectedPageCount  = 128
 )
 
+// maxUnvouchedRoundCount bounds a Prepare's paging rounds with at most b members, between two retries.
+const maxUnvouchedRoundCount = 128
+
 // pagingRound is a read's latest request for further pages.
 type pagingRound struct {
 	hasStarted bool
@@ -25,6 +28,8 @@ type pagingRound struct {
 	boundAtRetry wire.Version
 	// advanced are the members that have sent a further page since that call.
 	advanced quorum.Set
+	// unvouchedCount counts the rounds since that call that have asked at most b members.
+	unvouchedCount int
 }
 
 // takeProgress reports whether paging has moved the bound since the last call. A retry would then only add load.
@@ -33,6 +38,7 @@ func (p *pagingRound) takeProgress(bound wire.Version, thresholds quorum.Thresho
 	hasProgress := p.hasStarted && bound != p.boundAtRetry && p.advanced.Len() >= thresholds.Vouch
 	p.boundAtRetry = bound
 	p.advanced = 0
+	p.unvouchedCount = 0
 	return hasProgress
 }
 
@@ -48,7 +54,7 @@ func (r *Read) requestPages() {
 	for _, pageCount := range r.iterateTruncatedMembers {
 		isBlocked = isBlocked || pageCount == 0
 	}
-	if !isBlocked {
+	if !isBlocked || (r.prepare != nil && r.paging.unvouchedCount >= maxUnvouchedRoundCount) {
 		return
 	}
 	r.paging.hasStarted, r.paging.members, r.paging.endsAt = true, 0, r.now+r.group.Plan.HedgeDelay
@@ -57,6 +63,9 @@ func (r *Read) requestPages() {
 			r.paging.members.Add(member)
 			r.requestNextPage(member)
 		}
+	}
+	if r.paging.members.Len() < r.thresholds.Vouch {
+		r.paging.unvouchedCount++
 	}
 }
 

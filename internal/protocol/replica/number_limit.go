@@ -7,7 +7,7 @@ import (
 )
 
 // minNumberLimit is above every term, round, counter and sequence that correct writers reach.
-const minNumberLimit = 1 << 62
+const minNumberLimit = 1 << 63
 
 // computeNumberLimit returns the highest number that a writer may name. A fixed limit would let a breached client
 // store a version without a successor. This one rises faster than any writer needs.

@@ -27,7 +27,7 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 		s.reply.WriteRate = r.turns.GetWriteRate(now, request.Record)
 		s.reply.HasReaders = r.subscriptions.countOpen(now, request.Record) >= minHotReaderCount
 	}
-	if request.AsksClocks {
+	if request.AsksClocks && (request.Kind == wire.KindPrepare || s.reply.HasPage) { // A shared ballot has no request table.
 		s.reply.Clocks.UnixMicro = uint64(r.options.GetReportedTime().UnixMicro())
 		s.reply.Clocks.MonotonicMicro = r.opening.OpeningID + uint64(now.Microseconds())
 	}

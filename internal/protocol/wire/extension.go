@@ -23,7 +23,9 @@ const (
 	fieldAsksLoad
 	fieldIsRoutine
 	fieldAsksTermChanges
-	fieldAsksClocks
+
+	// fieldAsksClocks shares a bit that only a Store uses, which servers of earlier releases ignore in other requests.
+	fieldAsksClocks = fieldIsReplaced
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -135,9 +137,9 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.AsksListDigest = fields.contains(fieldAsksListDigest)
 		r.IsRoutine = fields.contains(fieldIsRoutine)
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
-		r.AsksClocks = fields.contains(fieldAsksClocks)
+		r.AsksClocks = r.Kind.StartsWrite() && fields.contains(fieldAsksClocks)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
-		r.IsReplaced = fields.contains(fieldIsReplaced)
+		r.IsReplaced = !r.Kind.StartsWrite() && fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
 }
