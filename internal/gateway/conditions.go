@@ -14,7 +14,7 @@ const (
 	anyEntityTag = "*"
 	weakPrefix   = "W/"
 	// AbsencePrefix precedes the version in the ETag of a 404, so that the ETag of a DELETE does not match it.
-	AbsencePrefix = "absent-"
+	AbsencePrefix = records.AbsencePrefix
 	// entityTagSyntax is that of RFC 9110, section 8.8.3. A tag may contain commas.
 	entityTagSyntax = `(?:W/)?"[^\x00-\x20"\x7f]*"`
 )

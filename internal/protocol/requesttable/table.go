@@ -12,7 +12,7 @@ import (
 const (
 	// Retention is the age above which a writer evicts an entry.
 	Retention = 15 * time.Minute
-	// The last MinEntryCount entries, and the last MinEntryCount writes, are kept whatever their age.
+	// MinEntryCount entries, and as many writes, are kept whatever their age.
 	MinEntryCount = 4
 	// MaxEntryCount is the most entries in a table.
 	MaxEntryCount = 1024
