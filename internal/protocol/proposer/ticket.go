@@ -38,8 +38,7 @@ type ticket struct {
 	state ticketState
 	// order, unless nil, is the record's position at the call's first failed attempt. Positions
 	// serve as the clock that all clients share.
-	order   *wire.Position
-	takenAt time.Time
+	order *wire.Position
 	// isDemoted replaces order by demotedOrder.
 	isDemoted bool
 	// committed is the highest result of register.PrepareResult.Committed.
@@ -122,7 +121,7 @@ func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) 
 	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
 	if action == wire.TicketWait || action == wire.TicketCollect {
 		arguments.Order = c.ticket.getOrder()
-		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
+		arguments.UnixMicro = uint64(c.start.votedTime.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()
 		if !c.ticket.hasFailedStore {
 			arguments.RequestID = c.id

@@ -189,7 +189,6 @@ func (c *call) receiveAnswers(p *poll, answers TicketAnswers, timeout time.Durat
 func (c *call) waitInQueue() (*Result, verdict, error) {
 	if c.ticket.order == nil {
 		c.ticket.order = new(c.ticket.committed)
-		c.ticket.takenAt = c.env.Now()
 		if err := c.announceReplaceable(); err != nil {
 			return nil, verdictUnavailable, err
 		}
