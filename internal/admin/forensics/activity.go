@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -130,8 +131,8 @@ func (r *Report) readKeys(ctx context.Context, store *records.Store) error {
 	for _, id := range r.listRecords() {
 		reads.Go(func() error {
 			record, err := store.ReadByID(ctx, id)
-			if errors.Is(err, records.ErrUndecryptable) {
-				return nil
+			if errors.Is(err, records.ErrUndecryptable) || isUnreadable(ctx, err) {
+				return nil // Its rows show the record's ID.
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -144,6 +145,11 @@ func (r *Report) readKeys(ctx context.Context, store *records.Store) error {
 	err := reads.Wait()
 	r.setKeys(keysByID)
 	return err
+}
+
+// isUnreadable reports whether err means that no vote decides one record. A breached client can cause that.
+func isUnreadable(ctx context.Context, err error) bool {
+	return errors.Is(err, register.ErrUnavailable) && ctx.Err() == nil
 }
 
 func (r *Report) setKeys(keysByID map[wire.RecordID]string) {

@@ -3,6 +3,7 @@ package forensics
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,7 @@ type step struct {
 	targetTime     time.Time
 	// These say whether base and target are Bundles with an entry.
 	hasEntries, restoresEntries bool
+	isUnreadable                bool // its key is unknown, so it may belong to any chart
 }
 
 func (s *step) isWriteDue() bool { return s.Outcome == OutcomeRestored || s.Outcome == OutcomeDeleted }
@@ -51,6 +53,7 @@ func executeSteps(ctx context.Context, steps []*step, write func(context.Context
 		phases[next.getPhase()] = append(phases[next.getPhase()], next)
 	}
 	conflictKeys := map[string]string{} // of the earlier phases, by patient ID
+	hasUnreadable := slices.ContainsFunc(steps, func(s *step) bool { return s.isUnreadable })
 	for current, phaseSteps := range phases {
 		writes, writeCtx := errgroup.WithContext(ctx)
 		writes.SetLimit(concurrency)
@@ -61,6 +64,8 @@ func executeSteps(ctx context.Context, steps []*step, write func(context.Context
 			case !next.isWriteDue():
 			case conflictKey != "" && mayEmptyList:
 				next.setConflict(fmt.Sprintf("%q is a conflict, and a list of that patient might read as empty", conflictKey))
+			case hasUnreadable && mayEmptyList && chart.ParsePatientID(next.Key) != "":
+				next.setConflict("another record cannot be read, and a list of this patient might read as empty")
 			default:
 				writes.Go(func() error {
 					if err := write(writeCtx, next); err != nil {

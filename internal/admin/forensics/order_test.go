@@ -60,3 +60,20 @@ func TestRevertNeverLeavesAKnownPatientWithoutAList(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadableRecordStopsOnlyTheWritesThatMayEmptyAList(t *testing.T) {
+	steps := []*step{
+		{RevertedRecord: RevertedRecord{Outcome: OutcomeConflict}, isUnreadable: true},
+		{RevertedRecord: RevertedRecord{Key: "Patient/1/Goal", Outcome: OutcomeDeleted}},
+		{RevertedRecord: RevertedRecord{Key: "Patient/2/Goal", Outcome: OutcomeRestored}, restoresEntries: true},
+		{RevertedRecord: RevertedRecord{Key: "note", Outcome: OutcomeDeleted}},
+	}
+	if err := executeSteps(t.Context(), steps, func(context.Context, *step) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range []Outcome{OutcomeConflict, OutcomeConflict, OutcomeRestored, OutcomeDeleted} {
+		if steps[index].Outcome != expected {
+			t.Errorf("step %d has the outcome %q, expected %q", index, steps[index].Outcome, expected)
+		}
+	}
+}

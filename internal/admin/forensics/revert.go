@@ -109,12 +109,7 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	plans.SetLimit(concurrency)
 	for index, id := range ids {
 		plans.Go(func() (err error) {
-			if !options.IsDryRun { // An unfinished write of the client could replace a value that the plan keeps.
-				_, err = store.FenceRecordByID(planCtx, id)
-			}
-			if err == nil {
-				steps[index], err = planStep(planCtx, store, id, suspicions[id])
-			}
+			steps[index], err = planStep(planCtx, store, id, suspicions[id], options.IsDryRun)
 			if err == nil && steps[index] != nil {
 				err = checkLedgers(planCtx, options.Ledgers, steps[index])
 			}
@@ -142,10 +137,25 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	return report, err
 }
 
+// readBase first decides the record's unfinished writes, because those could replace a value that the plan keeps.
+func readBase(ctx context.Context, store *records.Store, id wire.RecordID, isDryRun bool) (records.Record, error) {
+	if !isDryRun {
+		if _, err := store.FenceRecordByID(ctx, id); err != nil {
+			return records.Record{}, err
+		}
+	}
+	return store.ReadByID(ctx, id)
+}
+
 // planStep returns nil if all listed versions of the record precede s.since.
-func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion) (*step, error) {
+func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion, isDryRun bool) (*step, error) {
 	// The write's condition is a version from before the history, so the plan has seen every version that the write replaces.
-	current, err := store.ReadByID(ctx, id)
+	current, err := readBase(ctx, store, id, isDryRun)
+	if isUnreadable(ctx, err) {
+		unreadable := &step{RevertedRecord: RevertedRecord{Record: id}, isUnreadable: true}
+		unreadable.setConflict(fmt.Sprintf("the record cannot be read: %v", err))
+		return unreadable, nil
+	}
 	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
 		return nil, err
 	}
