@@ -65,4 +65,6 @@ func TestDamagedRecordsStopNoInvestigation(t *testing.T) {
 		t.Errorf("revert printed %s, expected a conflict and a restored record", output.stdout)
 	}
 	admin.requireValue("malformed", "original")
+	admin.requireExit(0, "settle", rows[0].Record.String(), "--delete")
+	admin.putValue("split", "original")
 }

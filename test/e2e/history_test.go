@@ -270,7 +270,7 @@ func TestHistoryHasEveryAcknowledgedWriteOrNamesTheGap(t *testing.T) {
 		listed := map[maskstore.Version]maskstore.HistoryEntry{}
 		for _, entry := range found.Entries {
 			listed[entry.Version] = entry
-			if entry.Writer == "framed" || entry.Version.Digest == sha256.Sum256([]byte("forged")) {
+			if forged := sha256.Sum256([]byte("forged")); entry.Writer == "framed" || [8]byte(entry.Version.Digest[:]) == [8]byte(forged[:]) {
 				t.Errorf("the history has the forged entry %+v", entry)
 			}
 			if entry.Effect == maskstore.EffectReplaced && entry.Content != maskstore.ContentMissing {

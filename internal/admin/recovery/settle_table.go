@@ -12,6 +12,7 @@ import (
 //
 // The chosen value may contain the effect of any request in a candidate's table, so none of them may be evaluated again.
 // Only a stable candidate proves an outcome. The other tables may be forged, so only their IDs are kept.
+// The administrator's clock may be wrong, so the time of the stable candidate's last entry replaces now.
 func buildSettledTable(candidates []StoredCandidate, settled wire.Version, now time.Time) requesttable.Table {
 	table := requesttable.Table{Horizon: settled.Position(), LastConditional: settled.Position()}
 	// The lowest candidate comes first, because only that one can be stable.
@@ -19,7 +20,7 @@ func buildSettledTable(candidates []StoredCandidate, settled wire.Version, now t
 	var requests []requesttable.Entry
 	proven := map[uint64]requesttable.Entry{}
 	for _, candidate := range slices.Backward(candidates) {
-		decoded, _ := requesttable.Decode(candidate.table) // No client writes a malformed table.
+		decoded, _ := requesttable.Decode(candidate.table) // A malformed table is forged, and has no requests.
 		entriesByCandidate = append(entriesByCandidate, decoded.Entries)
 		for _, entry := range append(decoded.Evicted.ListEntries(), decoded.Entries...) {
 			if !candidate.isStable {
@@ -30,6 +31,7 @@ func buildSettledTable(candidates []StoredCandidate, settled wire.Version, now t
 		for _, entry := range decoded.Entries {
 			if candidate.isStable {
 				proven[entry.ID] = entry
+				now = time.Unix(int64(entry.UnixSeconds), 0)
 			}
 		}
 	}
@@ -43,6 +45,7 @@ func buildSettledTable(candidates []StoredCandidate, settled wire.Version, now t
 		entry, isProven := proven[listed.ID]
 		if !isProven {
 			entry = requesttable.NewEntry(listed.ID, now, requesttable.Unknown, settled)
+			entry.UnixSeconds = max(entry.UnixSeconds, listed.UnixSeconds) // The next writer lowers a forged time.
 		}
 		table.Entries = append(table.Entries, entry)
 	}

@@ -52,3 +52,21 @@ func TestSettledTableKeepsProvenOutcomesBesideAFullForgedTable(t *testing.T) {
 		t.Errorf("the horizon is %v after the eviction of forged entries, expected %v", table.Horizon, settled.Position())
 	}
 }
+
+// 0.6 core-1
+func TestSettledTableIgnoresTheAdministratorsClock(t *testing.T) {
+	now, settled := time.Unix(1e9, 0), wire.Version{Counter: firstSettledNumber, UnixNano: 1}
+	var stable, unstable requesttable.Table
+	stable.Evicted.AddEntry(new(requesttable.NewEntry(1, now, requesttable.Applied, wire.Version{})))
+	stable.Entries = append(stable.Entries, requesttable.NewEntry(2, now, requesttable.Applied, wire.Version{}))
+	later := now.Add(time.Minute)
+	unstable.Entries = append(unstable.Entries, requesttable.NewEntry(3, later, requesttable.Applied, wire.Version{}))
+	candidates := []StoredCandidate{{table: unstable.Encode()}, {table: stable.Encode(), isStable: true}}
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		table := buildSettledTable(candidates, settled, now.Add(offset))
+		_, isRetained := table.Evicted.FindOutcome(1, later)
+		if entry, _ := table.FindEntry(3); !isRetained || int64(entry.UnixSeconds) < later.Unix() {
+			t.Errorf("with an offset of %v the table is %+v, expected every request for its whole retention", offset, table)
+		}
+	}
+}
