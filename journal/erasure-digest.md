@@ -20,12 +20,15 @@ An erasure used to be known only to the archive files that were open at that mom
 | Which restored values survive a repetition? | Those of a backup for which the log has recorded that it follows the erasure | A value that `--overwrite` has restored names no backup, so its time is still compared. |
 | When is another cluster's erasure finished here? | After the restore has deleted the unchanged copies from that cluster, and the archives their history | Deleting every value: the same ID may be another person in a cluster with its own data. That erasure stays unfinished, and the restore exits with 1. |
 | How does a restore know the later erasures? | From the log beside the `admin.toml` in the directory of `--secrets`, or from a copy of it. Without either it needs `--no-erasure-log`. | Always a copy or the flag: most clusters never erase, and their directory proves that. |
+| What if another cluster's log is copied over this one's? | The log is also saved as `erasures.json.CLUSTER-ID`, and the two are merged. | One file: the second copy during a move lost the tombstones of the first restore. |
 
 ## Cost
 
 - A history call that opens an archived value reads one more record, and fails while the list is unreadable. `audit --client` lists that read.
 - After the upgrade, and for each new archive, the earlier values of erased keys are unavailable until `erase repeat` or the next `erase`. `erase` needs upgraded agents.
 - A restore that adopts the erasure of a patient scans the cluster and the archives once. It needs every listed agent.
-- Formats, all additive: an archive has the key `d` and longer Commit facts, the log has three fields, a backup's list has one, and agents have `/v1/archive/erasure-state`.
+- Formats, all additive: an archive has the key `d` and longer Commit facts, the log has four fields, a backup's list has one, and agents have `/v1/archive/erasure-state`.
+
+`TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue` mixes writes, erasures, repetitions and old volumes on a running cluster. Failed writes, recoveries and moves have only their single tests.
 
 A modified or older client can still read from an outdated archive. Preventing that needs a signed map for each erasure.

@@ -3,9 +3,12 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pickett.example/maskstore"
@@ -153,4 +156,81 @@ func TestMoveToANewClusterRepeatsTheErasures(t *testing.T) {
 		}
 	}
 	cli.requireValue("Patient/3/note", "first")
+
+	// A new archive needs the target's tombstones, although the old cluster's log has replaced the target's.
+	oldLog, err := os.ReadFile(filepath.Join(old.cluster.Directory, "admin", "erasures.json"))
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(cluster.Directory, "admin", "erasures.json"), oldLog, 0o600)))
+	erasureFixture{historyFixture: target}.restartArchive(0, func(directory string) { requireNoError(t, os.RemoveAll(directory)) })
+	cli.requireExit(1, "erase", "status")
+	cli.requireExit(0, "erase", "repeat")
+}
+
+func (f historyFixture) requireNoValues(key string, versions []maskstore.Version) {
+	for _, entry := range f.readWholeHistory(key).Entries {
+		if entry.Content == maskstore.ContentValue && slices.Contains(versions, entry.Version) {
+			f.Fatalf("the history of %s has the erased value of %v", key, entry.Version)
+		}
+	}
+	if record, err := f.client.GetVersion(f.Context(), key, versions[0]); err == nil {
+		f.Fatalf("%s has served the erased %q", key, record.Value)
+	}
+}
+
+func TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue(t *testing.T) {
+	_, archived := startArchivedCluster(t)
+	f := newErasureFixture(archived, 1)
+	random := rand.New(rand.NewPCG(1, 0))
+	keys := []string{"letter", "Patient/1/note"}
+	erasureFlags := [][]string{{"--key", keys[0]}, {"--patient", "1"}}
+	versions, erasedVersions := map[string][]maskstore.Version{}, map[string][]maskstore.Version{}
+	ciphertexts, erasedCiphertexts := map[string]string{}, map[string]string{}
+	var volumes []string
+	var readers []historyFixture // Each asks one archive, because the other's marks would hide its values.
+	for index := range f.cluster.RepairAgents {
+		configuration, err := maskstore.LoadConfig(f.cluster.ClientConfigPath())
+		requireNoError(t, err)
+		configuration.RepairAgents = configuration.RepairAgents[index : index+1]
+		reader := archived
+		reader.client, err = maskstore.Open(t.Context(), configuration)
+		requireNoError(t, err)
+		defer reader.client.Close()
+		readers = append(readers, reader)
+	}
+	for step := range 16 {
+		keyIndex, archiveIndex := random.IntN(2), random.IntN(2)
+		key := keys[keyIndex]
+		versions[key] = append(versions[key], f.putArchivedValue(key, fmt.Sprint("value ", step)))
+		maps.Copy(ciphertexts, f.readCiphertexts())
+		switch operation := random.IntN(7); {
+		case operation < 2 || len(volumes) == 0:
+			volumes = append(volumes, t.TempDir())
+			f.restartArchive(archiveIndex, func(directory string) { requireNoError(t, os.CopyFS(volumes[len(volumes)-1], os.DirFS(directory))) })
+		case operation < 4:
+			f.cli.requireExit(0, append([]string{"erase", "--yes"}, erasureFlags[keyIndex]...)...)
+			erasedVersions[key] = slices.Clone(versions[key])
+			for ciphertext, ownerKey := range ciphertexts {
+				if ownerKey == key {
+					erasedCiphertexts[ciphertext] = key
+				}
+			}
+		case operation < 6:
+			f.restartArchive(archiveIndex, func(directory string) {
+				requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(volumes[random.IntN(len(volumes))]))))
+			})
+		default:
+			f.cli.requireExit(0, "erase", "repeat")
+		}
+		for key, erased := range erasedVersions {
+			for _, reader := range readers {
+				reader.requireNoValues(key, erased)
+			}
+		}
+		status := f.cli.run(nil, "erase", "status")
+		t.Logf("step %d: %d erased values, status %d", step, len(erasedCiphertexts), status.exitCode)
+		for _, directory := range f.listArchiveDirectories() {
+			if status.exitCode == 0 {
+				waitUntil(t, "no archive has an erased value", func() bool { return len(searchFiles(directory, erasedCiphertexts)) == 0 })
+			}
+		}
+	}
 }

@@ -3,6 +3,7 @@ package erasure
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -170,6 +171,9 @@ func (e *Eraser) CheckArchives(ctx context.Context) error {
 	listed, err := e.newStore().ReadErasures(ctx)
 	if listed = listed.Merge(log.Erasures); err != nil || listed.IsEmpty() {
 		return err
+	}
+	if len(log.PendingKeys) > 0 && listed.SelectUnfinished().IsEmpty() {
+		return errors.New(`the archives may keep erased values that a recovery or a restore has returned; run "maskstore erase repeat"`)
 	}
 	update := e.beginArchiveUpdate(ctx, listed)
 	if update.err != nil {

@@ -223,8 +223,12 @@ func (e *Eraser) destroyData(
 	if err != nil || e.defersArchives {
 		return 0, err
 	}
+	return e.erasePendingKeys(ctx, log, isRepetition)
+}
+
+func (e *Eraser) erasePendingKeys(ctx context.Context, log *erasureLog, keepsLaterVersions bool) (archiveCount int, err error) {
 	if e.Archives != nil {
-		archived, err := e.listArchivedErasures(ctx, *log, log.PendingKeys, isRepetition)
+		archived, err := e.listArchivedErasures(ctx, *log, log.PendingKeys, keepsLaterVersions)
 		if err == nil {
 			archiveCount, err = eraseArchivedValues(ctx, e.Archives(), archived)
 		}

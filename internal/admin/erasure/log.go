@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,11 +69,20 @@ func readLog(path string) (erasureLog, error) {
 	return log, nil
 }
 
+// getOwnCopyPath names a second copy of the log, which survives if another cluster's log is copied over the first.
+func (e *Eraser) getOwnCopyPath() string {
+	if e.LogPath == "" {
+		return ""
+	}
+	return e.LogPath + "." + url.PathEscape(e.ClusterID)
+}
+
 // loadLog returns the log for this cluster. It keeps only the erasures of another cluster's log.
 func (e *Eraser) loadLog() (erasureLog, error) {
 	log, err := readLog(e.LogPath)
-	if other := log; log.ClusterID != e.ClusterID {
-		log = erasureLog{Format: logFormat, ClusterID: e.ClusterID}
+	if other := log; err == nil && log.ClusterID != e.ClusterID {
+		log, err = readLog(e.getOwnCopyPath())
+		log.ClusterID = e.ClusterID
 		log.addForeignLog(other)
 	}
 	if log.Tombstones == nil {
@@ -103,7 +113,7 @@ func (e *Eraser) saveLog(log erasureLog) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(e.LogPath, encoded, 0o600)
+	return errors.Join(atomicfile.Write(e.getOwnCopyPath(), encoded, 0o600), atomicfile.Write(e.LogPath, encoded, 0o600))
 }
 
 // lockLog waits until no other command of this administrator erases, and then loads the log.

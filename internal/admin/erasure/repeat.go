@@ -54,6 +54,10 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 	if err == nil {
 		log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures)
 	}
+	// An unfinished erasure may have yet to write its pending keys, and only its repetition does that.
+	if err == nil && len(log.PendingKeys) > 0 && log.Erasures.SelectUnfinished().IsEmpty() {
+		_, err = e.erasePendingKeys(ctx, &log, true)
+	}
 	if err == nil {
 		err = e.updateOutdatedArchives(ctx, log)
 	}
