@@ -2,7 +2,7 @@
 
 **Rule.** When a source's patient leaves a chart, import records the next version of each list that this source has written there. Only the administrator reads the earlier values.
 
-The record is `maskstore/import/departures-ID`. Import writes it after it has removed the entries, and before it releases the binding, so a repeated command writes it too. `openArchivedVersion` reads it once for each call under `Patient/`.
+The record is `maskstore/import/departures-HASH`, with a hash of the chart's ID. Import writes it after it has removed the entries, and before it releases the binding, so a repeated command writes it too. `openArchivedVersion` reads it once for each call under `Patient/`.
 It names the patients by source and hash. The erasure of such a patient has the archives destroy the withheld values, and removes that name.
 
 | Question | Chosen | Rejected, and why |
@@ -14,5 +14,7 @@ It names the patients by source and hash. The erasure of such a patient has the 
 
 **Cost.** A departure reads the source's ledger once more, and each of its lists in the chart, and writes one record for each chart. A client's history call under `Patient/` reads one more record.
 The withheld values include those that were only about the chart's own patient. `content` has the new value `withheld`.
+
+**What failed.** The record at first had the chart's ID in its key, and outlived that chart's erasure, which the script of 0.6 archive-14 found. An erasure now empties it (`TestErasureEmptiesTheChartsDepartures`).
 
 **Not covered.** Departures under an earlier release have no record. A recovery without a restore can lose the record, and it withholds a list's new versions until they exceed the recorded one.

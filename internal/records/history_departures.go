@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -15,8 +16,13 @@ import (
 
 // This file keeps a chart's history from showing a patient who has left that chart (journal/departures.md).
 
-// DeparturesKeyPrefix and a chart's ID form the key of the record that holds its erasurelist.Departures.
+// DeparturesKeyPrefix begins the key of each record that holds a chart's erasurelist.Departures.
 const DeparturesKeyPrefix = ReservedKeyPrefix + "departures-"
+
+// FormatDeparturesKey has a hash instead of chartID, because the key outlasts the chart's erasure.
+func FormatDeparturesKey(chartID string) string {
+	return fmt.Sprintf("%s%.16x", DeparturesKeyPrefix, sha256.Sum256([]byte(chartID)))
+}
 
 var errDeparted = fmt.Errorf("%w for this caller: it may be about a patient who has left the chart, so only the administrator reads it",
 	ErrVersionNotKept)
@@ -36,7 +42,7 @@ func (s *Store) newDepartureLoader(ctx context.Context, limit *MemoryLimit) depa
 
 // readDepartures returns errDeparted for a damaged record, which may have named any version.
 func (s *Store) readDepartures(ctx context.Context, chartID string, limit *MemoryLimit) (departures erasurelist.Departures, err error) {
-	record, err := s.ReadWithLimit(ctx, DeparturesKeyPrefix+chartID, limit)
+	record, err := s.ReadWithLimit(ctx, FormatDeparturesKey(chartID), limit)
 	if errors.Is(err, ErrUndecryptable) {
 		return departures, errDeparted
 	}

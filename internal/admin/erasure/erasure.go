@@ -220,6 +220,9 @@ func (e *Eraser) destroyData(
 	} else {
 		err = e.Ledgers.EraseCharts(ctx, e.Options, erasures, prepare)
 	}
+	if err == nil {
+		err = e.clearDepartures(ctx, log, erasures)
+	}
 	if err != nil || e.defersArchives {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -65,4 +66,35 @@ func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, patients [
 		}
 	}
 	return err
+}
+
+// clearDepartures empties the records of departures from the charts of erasures, once log has those charts' tombstones.
+func (e *Eraser) clearDepartures(ctx context.Context, log *erasureLog, erasures bulk.Erasures) error {
+	var keys, usedKeys []string
+	for patientID := range erasures.Patients {
+		if _, isDeleted := log.Tombstones[chart.FormatKey(patientID, "Patient")]; isDeleted {
+			keys = append(keys, records.FormatDeparturesKey(patientID))
+		}
+	}
+	var mutex sync.Mutex
+	err := e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if departures, _, _ := bulk.DecodeState[erasurelist.Departures](current.Plaintext); len(departures.Lists) > 0 {
+			usedKeys = append(usedKeys, key)
+		}
+		return nil
+	})
+	if err != nil || len(usedKeys) == 0 {
+		return err
+	}
+	if err := e.addPendingKeys(log, usedKeys); err != nil {
+		return err
+	}
+	return e.visitRecords(ctx, usedKeys, func(ctx context.Context, key string, _ records.Record) error {
+		return bulk.UpdateState(ctx, e.newStore(), key, func(departures *erasurelist.Departures) error {
+			departures.Lists = nil
+			return nil
+		})
+	})
 }

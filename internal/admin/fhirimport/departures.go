@@ -63,7 +63,7 @@ func (s *bindingStage) storeChartDepartures(ctx context.Context, chartID string,
 		}
 		etags[key] = erasurelist.NewETag(list.Version)
 	}
-	return s.store.UpdateRecord(ctx, records.DeparturesKeyPrefix+chartID, func(current records.Record) (next envelope.Plaintext, err error) {
+	return s.store.UpdateRecord(ctx, records.FormatDeparturesKey(chartID), func(current records.Record) (next envelope.Plaintext, err error) {
 		departures, _, _ := bulk.DecodeState[erasurelist.Departures](current.Plaintext) // A damaged record must not stop the command.
 		if departures.Lists == nil {
 			departures.Lists = map[string]erasurelist.Departure{}

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/erasure"
+	"pickett.example/maskstore/internal/erasurelist"
+	"pickett.example/maskstore/internal/records"
 )
 
 // 0.6 restore-3
@@ -44,5 +47,21 @@ func TestRestoreAdoptsAnotherClustersErasureUnlessTheTargetHasAnEdit(t *testing.
 		if value := target.Memory.Records["Patient/0/note"].Value; err != nil || string(value) != "written again" {
 			t.Errorf("the note is %q, error %v; expected the value from after the erasure", value, err)
 		}
+	}
+}
+
+// 0.6 archive-14
+func TestErasureEmptiesTheChartsDepartures(t *testing.T) {
+	f := newErasureFixture(t) // It has moved a patient out of chart 2.
+	countLists := func() int {
+		store := &bulk.StateStore{Cluster: f.Connection}
+		departures, _, err := bulk.ReadState[erasurelist.Departures](t.Context(), store, records.FormatDeparturesKey("2"))
+		requireNoError(t, err)
+		return len(departures.Lists)
+	}
+	countBefore := countLists()
+	_, err := f.eraser.Erase(t.Context(), erasure.Request{PatientIDs: []string{"2"}})
+	if countAfter := countLists(); err != nil || countBefore != 2 || countAfter != 0 {
+		t.Errorf("the record has %d lists before the erasure and %d after it, error %v; expected 2 and 0", countBefore, countAfter, err)
 	}
 }
