@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // 0.6 user-5, 0.6 user-8 and 0.6 restore-7: a known patient's imported list is absent.
@@ -60,4 +61,17 @@ func TestMissingImportedListIsNoEmptyResult(t *testing.T) {
 	cli.putValue(patientKey, patientList)
 	requireSearch("AllergyIntolerance", http.StatusConflict, "incomplete_list")
 	requireSearch("Condition", http.StatusConflict, "incomplete_list")
+}
+
+// 0.6 user-9
+func TestRevertKeepsTheMarkOfAList(t *testing.T) {
+	h := startImportingHosts(t)
+	h.importAllergy(h.admin, 0, "7", "latex")
+	since := time.Now()
+	h.workstation.putValue(importedListKey, "no Bundle")
+	h.importAllergy(h.admin, 6, "7", "penicillin")
+	h.admin.requireExit(0, "cert", "revoke", "ward-7")
+	// A conflict is safe too: it leaves the marked value as it is.
+	h.admin.run(nil, "revert", "--client", "ward-7", "--since", since.Format(time.RFC3339Nano))
+	h.admin.requireExit(6, "get", importedListKey)
 }

@@ -220,7 +220,8 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 			}
 			ledger.Rows[name] = row
 		}
-		if r.plan.Types["Patient"] && !r.options.IsDryRun { // the Patient may follow lists of earlier exports
+		// A Patient may follow the lists of earlier exports. The merge decides about those that it must visit.
+		if r.plan.Types["Patient"] && !r.options.IsDryRun && !ledger.NeedsVisit() {
 			if err := r.listTypes.addList(key, ledger, false); err != nil {
 				return err
 			}

@@ -178,3 +178,13 @@ func TestResourceTypesKeepTheirIndexes(t *testing.T) {
 		t.Errorf("the first and last letters of the types are %q, expected %q", initials.String(), expectedInitials)
 	}
 }
+
+func TestPatientNamesNoListThatAKilledImportNeverWrote(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.killBeforeWrite(c.newImport("north", formatAllergy("a", 0, "latex")), formatKey(0))
+	next := c.newImport("north", formatPatient(0, "A", 1940)).markComplete()
+	next.input.EmptyTypes = []string{allergyType}
+	c.checkConflicts(next)
+	c.checkNamedTypes(0)
+}

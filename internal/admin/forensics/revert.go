@@ -203,6 +203,7 @@ func writeStep(ctx context.Context, store *records.Store, planned *step, s suspi
 		}
 		restored = earlier.Plaintext
 	}
+	restored = provenance.InheritMarks(restored, planned.baseProvenance)
 	restored.Key = planned.Key
 	restored.Writer = s.adminID
 	if err := options.Ledgers.PrepareWrite(ctx, planned.Key, planned.baseProvenance, provenance.Decode(restored)); err != nil {
