@@ -44,6 +44,12 @@ func TestDeletedIncompleteListHasTheETagOfItsAbsence(t *testing.T) {
 	}
 }
 
+func TestReplacedETagNamesNoVersion(t *testing.T) {
+	if _, err := ParseETag(replacedETag); err == nil || !strings.Contains(err.Error(), "read it again") {
+		t.Errorf("the error is %v, expected the advice to read the record", err)
+	}
+}
+
 // 0.6 promises-9, 0.6 reports-13
 func TestWatchFromAReplacedWriteReturnsTheRecord(t *testing.T) {
 	f := newFixture(t)

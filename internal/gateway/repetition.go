@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -46,5 +47,8 @@ func removeQuotes(text string) string { return strings.Trim(text, `"`) }
 
 // ParseETag returns the version in the ETag of a record or of its absence. The quotes are optional.
 func ParseETag(eTag string) (maskstore.Version, error) {
+	if removeQuotes(eTag) == removeQuotes(replacedETag) {
+		return maskstore.Version{}, errors.New("the ETag " + replacedETag + " names no version, because the record has changed since; read it again")
+	}
 	return maskstore.ParseVersion(strings.TrimPrefix(removeQuotes(eTag), AbsencePrefix))
 }

@@ -6,4 +6,5 @@
 - **Cause:** `versionId` was a hash of the resource's bytes.
 - **Fix:** It is a hash of import's digest of the resource, and it [skips the versions that updates have replaced](../fhir-repetitions.md). If a whole earlier list returns, a tag in the request table shows the repetition.
 - **Tests:** `TestVersionDoesNotReturnWithAnEarlierResource` and `TestReformattingAListChangesNoVersion` in internal/fhirapi, `TestLateFHIRCopyDoesNotUndoTheReturnOfAnEarlierList` in internal/gateway, and `TestUpdateTags` in internal/records.
-- **Cost:** An updated list has an extension in its `meta`, of up to 4.4 KB. Every `versionId` changes with the upgrade, which causes a 412 for an edit that spans it. A response canonicalizes each resource that it serves.
+- **Cost:** An updated list has an extension in its `meta`, of up to 4.4 KB. Every `versionId` changes with the upgrade, which causes a 412 for an edit that spans it. A response canonicalizes each resource that it serves:
+  rendering a search of 900 prescriptions took 28 to 32 ms instead of 10 to 11 ms, in three alternating runs on a busy machine.
