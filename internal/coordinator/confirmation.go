@@ -161,6 +161,9 @@ func (c *Coordinator) ensureMapConfirmed(ctx context.Context, record *wire.Recor
 	if f.isValid() {
 		return nil
 	}
+	if record != nil {
+		record = new(*record) // The repetitions of the polls outlast this call, after which the caller reuses its variable.
+	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	if c.askUntilConfirmed(ctx, confirmationRequest{needsTrust: !c.options.IsForRepair, record: record, schedule: &f.roundSchedule}) {

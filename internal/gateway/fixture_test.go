@@ -37,6 +37,7 @@ const (
 
 // memoryStore is a recordStore whose operations first call intercept, if it is set.
 type memoryStore struct {
+	groupSize int // the default if 0
 	intercept func(ctx context.Context, key string) error
 	// beforeWrite, unless nil, runs under mutex before a write compares the version.
 	beforeWrite    func()

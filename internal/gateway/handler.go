@@ -28,6 +28,7 @@ type handler struct {
 	logger      *slog.Logger
 	timeout     time.Duration // for one operation on the cluster
 	memory      *limits.Memory
+	copyCount   int // see countWriteCopies
 	connections *connectionlimit.Limit
 	writeQueues writeQueues
 

@@ -19,7 +19,7 @@ const (
 	maxSmallReadBytes = wire.MaxSmallValueBytes
 
 	// writeCopyCount is how often the client may hold a value that it writes to a group of
-	// the default size: once encrypted, and once in the queue of each member.
+	// the default size: once encrypted, and once in the queue of each member. See countWriteCopies.
 	writeCopyCount = 11
 	// parsedSizeRatio is the memory that patching a text of the smallest values keeps, as a multiple of that text.
 	parsedSizeRatio = 10
@@ -56,19 +56,22 @@ func estimateHistory(int) limits.Amount {
 	return limits.Amount{Class: limits.LargeRead, Bytes: 5 * maskstore.MaxValueBytes}
 }
 
+// countWriteCopies is writeCopyCount for a group of any size.
+func countWriteCopies(groupSize int) int { return max(groupSize+1, writeCopyCount) }
+
 // estimateReplacement is for a PUT or a DELETE.
-func estimateReplacement(currentBytes, writtenBytes int) limits.Amount {
+func estimateReplacement(copyCount, currentBytes, writtenBytes int) limits.Amount {
 	amount := estimateRead(currentBytes)
-	amount.Bytes += writeCopyCount * writtenBytes
+	amount.Bytes += copyCount * writtenBytes
 	if writtenBytes > maxSmallBytes {
 		amount.Class = limits.LargeWrite
 	}
 	return amount
 }
 
-func estimatePatch(currentBytes, patchBytes, pathTokenCount int) limits.Amount {
+func estimatePatch(copyCount, currentBytes, patchBytes, pathTokenCount int) limits.Amount {
 	textBytes := currentBytes + patchBytes
-	byteCount := (writeCopyCount+parsedSizeRatio)*textBytes + jsonpatch.NodeBytes*pathTokenCount
+	byteCount := (copyCount+parsedSizeRatio)*textBytes + jsonpatch.NodeBytes*pathTokenCount
 	amount := limits.Amount{Class: limits.SmallOperation, Bytes: max(byteCount, maxSmallReadBytes)}
 	if textBytes > maxSmallBytes {
 		amount.Class = limits.LargeWrite

@@ -38,5 +38,7 @@ func (h *handler) executePatch(c *call, w write) (maskstore.Version, *problem) {
 	if failure != nil {
 		return maskstore.Version{}, failure
 	}
-	return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimatePatch(currentBytes, len(w.value), pathTokenCount) })
+	return h.runWrite(c, w, func(currentBytes int) limits.Amount {
+		return estimatePatch(h.copyCount, currentBytes, len(w.value), pathTokenCount)
+	})
 }

@@ -115,6 +115,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		logger:      options.Logger,
 		timeout:     options.Timeout,
 		memory:      memory,
+		copyCount:   countWriteCopies(store.GetGroupSize()),
 		connections: connections,
 		writeQueues: writeQueues{queues: map[writeQueueKey]*writeQueue{}},
 	}

@@ -16,4 +16,5 @@ type recordStore interface {
 	ReadHistory(ctx context.Context, request records.HistoryRequest, limit *records.MemoryLimit) (records.History, error)
 	ReadArchivedVersion(ctx context.Context, key string, version maskstore.Version, limit *records.MemoryLimit) (records.Record, error)
 	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
+	GetGroupSize() int
 }

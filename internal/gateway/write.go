@@ -43,12 +43,14 @@ func (h *handler) executeWrite(c *call, w write) (maskstore.Version, *problem) {
 	}
 	defer release()
 	if w.update != nil {
-		return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimatePatch(currentBytes, len(w.value), 0) })
+		return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimatePatch(h.copyCount, currentBytes, len(w.value), 0) })
 	}
 	if w.operation == operationPatch {
 		return h.executePatch(c, w)
 	}
-	return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimateReplacement(currentBytes, len(w.value)) })
+	return h.runWrite(c, w, func(currentBytes int) limits.Amount {
+		return estimateReplacement(h.copyCount, currentBytes, len(w.value))
+	})
 }
 
 // newUpdate obtains the memory for the current value first, which the store does only for a large one.

@@ -33,7 +33,7 @@ type writeQueue struct {
 // admitWrite waits until the queue of w has room for it, for at most timeout, and only while c is connected.
 func (q *writeQueues) admitWrite(c *call, w write, timeout time.Duration) (release func(), refusal *problem) {
 	key := writeQueueKey{w.key, len(w.value) > maxSmallBytes}
-	weight := int64(min(estimateReplacement(0, len(w.value)).Bytes, queueCapacityBytes))
+	weight := int64(min(estimateReplacement(writeCopyCount, 0, len(w.value)).Bytes, queueCapacityBytes))
 	queue := q.joinQueue(key)
 	ctx, cancel := context.WithTimeout(c.request.Context(), timeout)
 	defer cancel()

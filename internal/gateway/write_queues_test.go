@@ -57,7 +57,7 @@ func runWithSerialStore(t *testing.T, test func(t *testing.T, f *fixture)) {
 func runWithFullQueue(t *testing.T, test func(t *testing.T, f *fixture)) {
 	runWithSerialStore(t, func(t *testing.T, f *fixture) {
 		queue := f.handler.writeQueues.joinQueue(writeQueueKey{recordKey: "key"})
-		requireNoError(t, queue.capacity.Acquire(t.Context(), int64(queueCapacityBytes-estimateReplacement(0, 100).Bytes)))
+		requireNoError(t, queue.capacity.Acquire(t.Context(), int64(queueCapacityBytes-estimateReplacement(writeCopyCount, 0, 100).Bytes)))
 		test(t, f)
 	})
 }

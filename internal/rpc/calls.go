@@ -34,6 +34,7 @@ type call struct {
 	window        time.Duration
 	largeBytes    int32 // the size of the request's value, if that is large
 	replyLimit    int32
+	tableLimit    int32 // the part of replyLimit that is for a request table
 	kind          wire.Kind
 	state         callState
 	followUpCount uint8

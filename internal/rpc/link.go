@@ -84,6 +84,8 @@ type Receiver interface {
 	PrefetchCalls(ids []uint64)
 	// HandleReply does not retain reply. It returns false if reply is a duplicate or answers no recent request.
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
+	// IsAwaited reports whether a handler would still use the reply with id.
+	IsAwaited(id uint64) bool
 	// HandleProgress reports input that completed no reply, and so shows only that the connection works.
 	// partialBytes is how much of a large reply has arrived so far, or 0 if none is arriving.
 	HandleProgress(now time.Duration, partialBytes int)

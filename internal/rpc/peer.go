@@ -136,6 +136,7 @@ func (p *Peer) SendValue(
 	c.handler, c.tag, c.kind, c.state = handler, tag, request.Kind, callWaiting
 	c.queuedAt, c.expiresAt, c.largeBytes = now, p.timeouts.getTime(now)+timeout, int32(largeBytes)
 	c.replyLimit = int32(request.GetReplyLimit())
+	c.tableLimit = int32(request.GetTableLimit())
 	c.window, c.deadline = request.Window, attempt.Deadline
 	p.waitingCount++
 	if p.largeBytes == 0 {

@@ -37,9 +37,9 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 	r.mutex.Lock()
 	r.timeouts.endTransfer(now)
 	if c := r.calls.findCall(reply.ID); c != nil {
-		if limit := int(c.replyLimit); len(reply.Value) > limit {
+		if err := c.checkSizes(reply); err != nil {
 			r.mutex.Unlock()
-			r.HandleFailure(reply.ID, reply.ID, fmt.Errorf("%w: value has %d bytes, expected at most %d", ErrMalformedReply, len(reply.Value), limit))
+			r.HandleFailure(reply.ID, reply.ID, err)
 			return false
 		}
 		handler, tag = c.handler, c.tag
@@ -59,6 +59,17 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 		handler.HandleReply(tag, reply)
 	}
 	return isExpected
+}
+
+// checkSizes returns an error if the value or the table of reply exceeds what the request of c allows.
+func (c *call) checkSizes(reply *wire.Reply) error {
+	if limit := int(c.replyLimit - c.tableLimit); len(reply.Value) > limit {
+		return fmt.Errorf("%w: value has %d bytes, expected at most %d", ErrMalformedReply, len(reply.Value), limit)
+	}
+	if limit := int(c.tableLimit); len(reply.Table) > limit {
+		return fmt.Errorf("%w: request table has %d bytes, expected at most %d", ErrMalformedReply, len(reply.Table), limit)
+	}
+	return nil
 }
 
 func (r receiver) acceptFollowUpLocked(now time.Duration, c *call) bool {

@@ -64,6 +64,7 @@ type Engine struct {
 	retries   *rpc.Budget
 	downlink  rpc.Downlink
 	tables    requesttable.Cache
+	memory    unreservedMemory
 	// accusationRounds limits the calls of sendAccusations.
 	accusationRounds *rpc.Budget
 	// audits limits the calls of auditClaim, because a large cluster can have dozens of liars.

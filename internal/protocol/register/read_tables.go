@@ -57,7 +57,7 @@ func (r *Read) addTable(reply *wire.Reply) {
 		if version.TableDigest != digest {
 			return
 		}
-		if c := r.getCandidate(version); c.table == nil {
+		if c := r.getCandidate(version); c.table == nil && (table != nil || r.admitContent(c, len(received))) {
 			if table == nil {
 				table = bytes.Clone(received)
 			}

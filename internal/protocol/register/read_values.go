@@ -239,6 +239,7 @@ func (r *Read) addValue(request *sentRequest, reply *wire.Reply) {
 			r.mismatched.Add(request.member)
 		case r.exceedsValueLimit(len(reply.Value)):
 			c.droppedValueBytes = len(reply.Value)
+		case !r.admitContent(c, len(reply.Value)):
 		case reply.IsValueShareable:
 			c.value = reply.Value
 		default:

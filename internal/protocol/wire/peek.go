@@ -33,6 +33,14 @@ func PeekIDs(ids []uint64, frames []byte) []uint64 {
 	return ids
 }
 
+// PeekPartialID returns the ID of the frame that begins with prefix, if prefix is long enough.
+func PeekPartialID(prefix []byte) (id uint64, hasID bool) {
+	if len(prefix) < HeaderBytes+idOffset+8 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(prefix[HeaderBytes+idOffset:]), true
+}
+
 // iterateBodies iterates over the complete frames whose bodies have at least minBytes.
 func iterateBodies(frames []byte, minBytes int) func(yield func(body []byte) bool) {
 	return func(yield func([]byte) bool) {

@@ -222,7 +222,7 @@ func (c *Client) releaseOvertakenDialsLocked(now time.Duration) {
 func (r *route) backOffLocked(now time.Duration, err error) {
 	r.dialErr = err
 	r.hasLostConnection.Store(true)
-	if errors.Is(err, tlsconn.ErrIdle) {
+	if errors.Is(err, tlsconn.ErrIdle) || errors.Is(err, rpc.ErrAbandoned) {
 		r.failureCount, r.redialAt = 0, 0
 		return
 	}

@@ -35,6 +35,7 @@ type Environment interface {
 var ErrRetired = errors.New("the connection is retired")
 
 // Connection is an authenticated, ordered connection to one server. No method blocks or calls its handler.
+// One that buffers messages also implements rpc.RequestQueue.
 type Connection interface {
 	// Send queues a request after HandleConnect. After an error, such as ErrRetired, it is not sent.
 	Send(request *wire.Request, attempt rpc.Attempt) error
@@ -51,7 +52,8 @@ type ConnectionHandler interface {
 	// HandleGrant receives the answer to the request for a cookie with which every connection
 	// begins. It shows that the server accepts the client. issued is nil if there is no cookie.
 	HandleGrant(issued *control.Grant, keys datagram.Keys, address netip.AddrPort)
-	// These five are those of rpc.Receiver. HandleUploadProgress may overlap any other call.
+	// These six are those of rpc.Receiver. HandleUploadProgress may overlap any other call.
+	IsAwaited(id uint64) bool
 	PrefetchCalls(ids []uint64)
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
 	HandleProgress(now time.Duration, partialBytes int)

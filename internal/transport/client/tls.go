@@ -55,6 +55,7 @@ type tlsConnection struct {
 	wasUploadSlow        atomic.Bool  // at the last pollUpload
 	isUploadWatched      atomic.Bool
 	hasLargePartialFrame atomic.Bool
+	partialReply         atomic.Pointer[partialReply] // see checkDownload
 
 	mutex           sync.Mutex
 	serverClock     rpc.ServerClock
@@ -200,6 +201,7 @@ func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
 		}
 		t.handler.HandleProgress(t.batchTime, len(partialFrame))
 	}
+	t.checkDownload(partialFrame, frameBytes)
 	if t.isRetired.Load() && t.unansweredCount.Load() <= 0 {
 		t.Drain()
 	}

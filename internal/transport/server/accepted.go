@@ -31,6 +31,8 @@ type acceptedConnection struct {
 	isUnflushed  atomic.Bool // listed in listener.unflushed
 	hasLongQueue atomic.Bool // more than maxUnsentReplyBytes were unsent at some time since the last wait
 
+	delivery deliveryProgress // guarded by replyBudget.evictionMutex
+
 	// Owned by the reading goroutine.
 	batchTime           time.Duration // when the current read returned
 	requestCount        uint64        // in the current batch
@@ -41,6 +43,13 @@ type acceptedConnection struct {
 }
 
 func (a *acceptedConnection) Respond(reply *wire.Reply) {
+	if payloadBytes := len(reply.Value) + len(reply.Table); payloadBytes > tlsconn.MaxUnchargedBytes {
+		if a.reserveReply(payloadBytes) {
+			defer a.listener.queuedReplyBytes.Add(-int64(payloadBytes)) // The queue has charged the frame by then.
+		} else {
+			reply = &wire.Reply{Kind: reply.Kind, ID: reply.ID, Status: wire.StatusOverloaded}
+		}
+	}
 	if reply.Status == wire.StatusOverloaded {
 		a.listener.Counters.OverloadedCount.Add(1)
 	}

@@ -75,6 +75,7 @@ type Listener struct {
 	isClosed    bool
 
 	unflushed unflushedList[*acceptedConnection]
+	replyBudget
 }
 
 // Listen opens a TCP listener, whose connections send no keepalive probes, and a UDP socket with the same address.
@@ -152,11 +153,17 @@ func (l *Listener) Serve(ctx context.Context) error {
 	}
 }
 
-func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
+func (l *Listener) newConnection() *acceptedConnection {
 	l.acceptedCount++
 	a := &acceptedConnection{listener: l, number: l.acceptedCount}
 	a.Initialize(a)
 	a.ExpiredCount = &l.Counters.ExpiredReplyCount
+	a.TotalQueuedBytes = &l.queuedReplyBytes
+	return a
+}
+
+func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
+	a := l.newConnection()
 	a.SetConn(conn)
 	slot, err := l.handshakes.acquireSlot(ctx, &a.Conn)
 	if err != nil {

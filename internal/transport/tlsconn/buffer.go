@@ -19,6 +19,8 @@ type writeBuffer struct {
 	bytes  []byte
 	frames []queuedFrame // only for plaintext
 	next   *writeBuffer  // in the queue of a Conn
+
+	chargedBytes int64 // its part of Conn.TotalQueuedBytes
 }
 
 var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}

@@ -52,6 +52,8 @@ type Conn struct {
 	MaxWriteBytes int
 	// SharedBytes, if set, counts the plaintext that this and other connections have taken from their queues.
 	SharedBytes *atomic.Int64
+	// TotalQueuedBytes, if set, counts the frames above MaxUnchargedBytes whose memory this and other connections hold.
+	TotalQueuedBytes *atomic.Int64
 
 	endpoint Endpoint
 	raw      *rawSocket // nil if NetConn supports only blocking calls
@@ -62,9 +64,8 @@ type Conn struct {
 	// These count the ciphertext after the handshake.
 	encryptedBytes, writtenBytes atomic.Int64
 
-	writing frameCursor // owned by the goroutine that set isWriting
-
 	mutex            sync.Mutex
+	writing          frameCursor // advanced by the goroutine that set isWriting
 	queueShrank      sync.Cond
 	err              error        // the first reason to close
 	closeWhenDrained error        // if not nil, the reason to close once nothing is queued
@@ -72,6 +73,7 @@ type Conn struct {
 	queued           *writeBuffer // ends that list
 	unsentBytes      atomic.Int64 // plaintext that has been neither dropped nor encrypted
 	sharedAtProgress int64        // SharedBytes when the queue last shrank or was empty
+	chargedBytes     int64        // see GetChargedBytes
 	hasRecords       bool         // session holds TLS records that carry no frame
 	isWriting        bool         // one goroutine is writing; also set until the handshake ends
 }
@@ -109,6 +111,7 @@ func (c *Conn) failLocked(err error) error {
 	}
 	c.err = err
 	c.hasFailed.Store(true)
+	c.releaseQueueLocked()
 	c.queueShrank.Broadcast()
 	if c.NetConn != nil {
 		// Close waits for the reader to leave RawConn.Read, and the caller may be that reader.

@@ -45,7 +45,7 @@ func TestCursorDropsOnlyWholeExpiredFrames(t *testing.T) {
 					expected = append(expected, frame...)
 				}
 			}
-			for ; cursor.buffer != nil; cursor.releaseIfFinished() {
+			for cursor.offset < len(cursor.buffer.bytes) {
 				if run, _ := cursor.takeBytes(maxBytes); len(run) > 0 {
 					actual = append(actual, run...)
 					cursor.buffer.frames[run[len(run)-1]].deadline = 1 // A frame that has begun must be finished.

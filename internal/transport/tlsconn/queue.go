@@ -6,6 +6,9 @@ import (
 	"pickett.example/maskstore/internal/clock"
 )
 
+// MaxUnchargedBytes keeps the frames of ordinary records from contending for Conn.TotalQueuedBytes.
+const MaxUnchargedBytes = 8 << 10
+
 // queuedFrame describes the next byteCount bytes of a writeBuffer.
 type queuedFrame struct {
 	byteCount int
@@ -70,10 +73,56 @@ func (c *frameCursor) takeBytes(maxBytes int) (run []byte, droppedCount uint64) 
 	return run, droppedCount
 }
 
-// releaseIfFinished returns the buffer to its pool once every byte has been taken or dropped.
-func (c *frameCursor) releaseIfFinished() {
-	if c.buffer != nil && c.offset == len(c.buffer.bytes) {
-		putWriteBuffer(c.buffer)
-		*c = frameCursor{}
+// releaseWrittenBufferLocked returns the writer's buffer to its pool once every byte has been taken or dropped.
+func (c *Conn) releaseWrittenBufferLocked() {
+	if buffer := c.writing.buffer; buffer != nil && c.writing.offset == len(buffer.bytes) {
+		c.releaseChargeLocked(buffer)
+		putWriteBuffer(buffer)
+		c.writing = frameCursor{}
 	}
+}
+
+func (c *Conn) appendBufferLocked(buffer *writeBuffer) {
+	if c.queued == nil {
+		c.firstQueued = buffer
+	} else {
+		c.queued.next = buffer
+	}
+	c.queued = buffer
+}
+
+// GetChargedBytes returns this connection's part of TotalQueuedBytes.
+func (c *Conn) GetChargedBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.chargedBytes
+}
+
+// chargeFrameLocked adds the last queued frame to TotalQueuedBytes.
+func (c *Conn) chargeFrameLocked(frameBytes int) {
+	if c.TotalQueuedBytes != nil && frameBytes > MaxUnchargedBytes {
+		c.TotalQueuedBytes.Add(int64(frameBytes))
+		c.queued.chargedBytes += int64(frameBytes)
+		c.chargedBytes += int64(frameBytes)
+	}
+}
+
+func (c *Conn) releaseChargeLocked(buffer *writeBuffer) {
+	if buffer.chargedBytes > 0 {
+		c.TotalQueuedBytes.Add(-buffer.chargedBytes)
+		c.chargedBytes -= buffer.chargedBytes
+		buffer.chargedBytes = 0
+	}
+}
+
+// releaseQueueLocked follows the connection's failure. The writer may still be reading its buffer, so none returns to the pool.
+func (c *Conn) releaseQueueLocked() {
+	if c.writing.buffer != nil {
+		c.releaseChargeLocked(c.writing.buffer)
+	}
+	for buffer := c.firstQueued; buffer != nil; buffer = buffer.next {
+		c.releaseChargeLocked(buffer)
+	}
+	c.writing = frameCursor{}
+	c.firstQueued, c.queued = nil, nil
 }

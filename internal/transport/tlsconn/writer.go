@@ -40,17 +40,18 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 	if c.GetUnsentBytes() == 0 {
 		c.recordProgress(0)
 	}
-	if c.queued == nil {
-		c.queued = getWriteBuffer()
-		c.firstQueued = c.queued
-	} else if len(c.queued.bytes) > maxPooledBytes { // Growing it would copy the large values that it holds.
-		c.queued.next = getWriteBuffer()
-		c.queued = c.queued.next
+	return c.enqueueLocked(id, deadline, appendFrame)
+}
+
+func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) (unsentBytes int64) {
+	if c.queued == nil || len(c.queued.bytes) > maxPooledBytes { // Growing it would copy the large values that it holds.
+		c.appendBufferLocked(getWriteBuffer())
 	}
 	previousBytes := len(c.queued.bytes)
 	c.queued.bytes = appendFrame(c.queued.bytes)
 	frameBytes := len(c.queued.bytes) - previousBytes
 	c.queued.frames = append(c.queued.frames, queuedFrame{frameBytes, id, deadline})
+	c.chargeFrameLocked(frameBytes)
 	prefetch.LoadCapacity(c.queued.bytes, prefetchedQueueBytes)
 	prefetch.LoadCapacity(c.queued.frames, prefetchedFrameCount)
 	return c.unsentBytes.Add(int64(frameBytes))
@@ -156,12 +157,12 @@ func (c *Conn) encryptChunk() *writeBuffer {
 
 // takePlaintext returns the next chunk of the queue. If there is no output, it clears isWriting.
 func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
-	c.writing.releaseIfFinished()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
 		return nil, false
 	}
+	c.releaseWrittenBufferLocked()
 	if first := c.firstQueued; c.writing.buffer == nil && first != nil {
 		c.writing.buffer, c.firstQueued, first.next = first, first.next, nil
 		if first == c.queued {

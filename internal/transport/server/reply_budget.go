@@ -1,0 +1,71 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// The queued replies of all connections may reach maxQueuedReplyBytes. Values above wire.MaxSmallValueBytes
+	// may take them only to maxQueuedLargeReplyBytes, so that slow readers of those leave room for the others.
+	maxQueuedReplyBytes      = 48 << 20
+	maxQueuedLargeReplyBytes = 32 << 20
+	// While the budget refuses replies, a connection that holds a part of it must accept minDeliveredBytes in each
+	// deliveryCheckInterval. The count may lag by a write of 128 KiB, so half of the slowest supported link suffices.
+	deliveryCheckInterval = 5 * time.Second
+	minDeliveredBytes     = 32 << 10
+)
+
+// replyBudget bounds the memory of the values and tables that wait for slow readers.
+type replyBudget struct {
+	queuedReplyBytes atomic.Int64 // see tlsconn.Conn.TotalQueuedBytes
+	evictionMutex    sync.Mutex
+	nextEvictionAt   time.Duration
+}
+
+// deliveryProgress is the state of a connection at the previous check.
+type deliveryProgress struct {
+	hadBacklog     bool
+	deliveredBytes int64
+}
+
+// reserveReply adds payloadBytes to the budget, unless it returns false. It admits every reply to a repair agent
+// or an administrator, which are few, and whose work must go on while clients overload the server.
+func (a *acceptedConnection) reserveReply(payloadBytes int) bool {
+	l, maxBytes := a.listener, int64(maxQueuedReplyBytes)
+	if payloadBytes > wire.MaxSmallValueBytes {
+		maxBytes = maxQueuedLargeReplyBytes
+	}
+	if l.queuedReplyBytes.Add(int64(payloadBytes)) <= maxBytes || a.Session.Identity.Role != pki.RoleClient {
+		return true
+	}
+	l.queuedReplyBytes.Add(-int64(payloadBytes))
+	l.evictStalledReaders(clock.Now())
+	return false
+}
+
+// evictStalledReaders keeps clients that have stopped reading from holding the budget until their writes time out.
+func (l *Listener) evictStalledReaders(now time.Duration) {
+	l.evictionMutex.Lock()
+	defer l.evictionMutex.Unlock()
+	if now < l.nextEvictionAt {
+		return
+	}
+	l.nextEvictionAt = now + deliveryCheckInterval
+	for _, a := range l.listConnections() {
+		if a.GetChargedBytes() == 0 || a.Session.Identity.Role != pki.RoleClient {
+			a.delivery = deliveryProgress{}
+			continue
+		}
+		deliveredBytes, _ := a.GetUploadState()
+		if a.delivery.hadBacklog && deliveredBytes-a.delivery.deliveredBytes < minDeliveredBytes {
+			a.Close()
+		}
+		a.delivery = deliveryProgress{hadBacklog: true, deliveredBytes: deliveredBytes}
+	}
+}

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/tlsconn"
+)
+
+// sendToStalledReader reports whether a new connection of role, which never writes its queue, gets a value of valueBytes.
+func sendToStalledReader(l *Listener, role pki.Role, valueBytes int) bool {
+	a := l.newConnection()
+	a.Session = &tlsconn.Session{Identity: pki.Identity{Role: role}}
+	l.connections[a] = struct{}{}
+	version := wire.Version{Counter: 1}
+	a.Respond(&wire.Reply{Kind: wire.KindRead, ID: 1, Committed: version, ValueVersion: version, Value: make([]byte, valueBytes)})
+	return a.GetUnsentBytes() > int64(valueBytes)
+}
+
+// 0.6 stress-5
+func TestRepliesOfAllConnectionsShareOneBudget(t *testing.T) {
+	netListener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer netListener.Close()
+	l := NewListener(netListener, ListenerOptions{TLSConfig: serverCredentials.NewServerTLSConfig(nil)})
+	l.nextEvictionAt = clock.Now() + time.Hour
+	for _, tier := range []struct{ valueBytes, maxBytes int }{
+		{wire.MaxValueBytes, maxQueuedLargeReplyBytes}, {wire.MaxSmallValueBytes, maxQueuedReplyBytes},
+	} {
+		for count := 1; sendToStalledReader(l, pki.RoleClient, tier.valueBytes); count++ {
+			if count*tier.valueBytes > tier.maxBytes {
+				t.Fatalf("%d values of %d bytes are queued, expected at most %d bytes", count, tier.valueBytes, tier.maxBytes)
+			}
+		}
+		if queuedBytes := int(l.queuedReplyBytes.Load()); queuedBytes+tier.valueBytes <= tier.maxBytes {
+			t.Errorf("a value of %d bytes is refused at %d queued bytes, expected a limit of %d", tier.valueBytes, queuedBytes, tier.maxBytes)
+		}
+	}
+	if count := l.Counters.OverloadedCount.Load(); count != 2 {
+		t.Errorf("%d replies have the status overloaded, expected 2", count)
+	}
+	if !sendToStalledReader(l, pki.RoleClient, 2<<10) || !sendToStalledReader(l, pki.RoleRepair, wire.MaxValueBytes) {
+		t.Error("the full budget refuses an ordinary record, or a repair agent")
+	}
+	for _, isExpected := range []bool{false, true} { // The first check only takes a sample.
+		l.evictStalledReaders(l.nextEvictionAt)
+		if isSent := sendToStalledReader(l, pki.RoleClient, wire.MaxValueBytes); isSent != isExpected {
+			t.Errorf("after a check for stalled readers, the admission of a value is %t, expected %t", isSent, isExpected)
+		}
+	}
+}
