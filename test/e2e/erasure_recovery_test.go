@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -48,4 +50,22 @@ func TestRecoverRepeatsErasuresBeforeItAdmitsClients(t *testing.T) {
 	c.cli.putValue(keys[0], "new")
 	c.cli.requireExit(0, "recover")
 	c.cli.requireValue(keys[0], "new")
+}
+
+// s1ops-3
+func TestRecoverWithAnOlderLogOfErasuresDeletesNoNewValue(t *testing.T) {
+	c, _ := startArchivedCluster(t)
+	copies := c.copyDisks()
+	for range 3 {
+		c.cli.putValue("note", "erased")
+	}
+	c.cli.requireExit(0, "erase", "--key", "note", "--yes")
+	logPath := filepath.Join(c.Directory, "admin", "erasures.json")
+	olderLog, err := os.ReadFile(logPath)
+	requireNoError(t, err)
+	c.recoverFromCopies(copies, "--accept-data-loss")
+	c.cli.putValue("note", "new")
+	requireNoError(t, os.WriteFile(logPath, olderLog, 0o600))
+	requireSubstrings(t, c.cli.requireExit(1, "recover").stderr, `"note"`, "erasures.json")
+	c.cli.requireValue("note", "new")
 }

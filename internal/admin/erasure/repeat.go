@@ -22,25 +22,31 @@ import (
 // RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and
 // each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive.
 func (e *Eraser) RepeatErasures(ctx context.Context) error {
+	_, err := e.repeatErasures(ctx)
+	return err
+}
+
+// repeatErasures also returns the ambiguousKeys of findStaleKeys.
+func (e *Eraser) repeatErasures(ctx context.Context) (ambiguousKeys []string, err error) {
 	log, unlock, err := e.lockLog(ctx)
 	defer unlock()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures); err != nil || log.Erasures.IsEmpty() {
-		return err
+		return nil, err
 	}
-	deleteStaleRecords := func(bulk.ErasedState) error {
-		staleKeys, err := e.findStaleKeys(ctx, log)
-		if err != nil {
+	deleteStaleRecords := func(bulk.ErasedState) (err error) {
+		var staleKeys []string
+		if staleKeys, ambiguousKeys, err = e.findStaleKeys(ctx, log); err != nil {
 			return err
 		}
 		return e.writeTombstones(ctx, &log, staleKeys)
 	}
 	if _, err = e.destroyData(ctx, &log, log.Erasures, deleteStaleRecords, true); err != nil || e.defersArchives {
-		return err
+		return nil, err
 	}
-	return e.updateOutdatedArchives(ctx, log)
+	return ambiguousKeys, e.updateOutdatedArchives(ctx, log)
 }
 
 // UpdateArchives applies the finished erasures to the outdated archives, and then returns the result of CheckArchives.
@@ -93,13 +99,18 @@ func (e *Eraser) replaceDamagedList(ctx context.Context, log erasureLog) error {
 
 // RepeatAfterRecovery is RepeatErasures, unless the log is empty. It then reads no record, because some may await settle.
 func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
+	var ambiguousKeys []string
 	log, err := e.loadLog()
 	if err == nil && !log.Erasures.IsEmpty() {
-		err = e.RepeatErasures(ctx)
+		ambiguousKeys, err = e.repeatErasures(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("the partitions are recovered, but erased values may have returned; "+
 			"settle the undecided records, and run the command again: %w", err)
+	}
+	if len(ambiguousKeys) > 0 {
+		return fmt.Errorf("the erased keys %q keep values below their tombstones in %s, which may predate an earlier recovery; "+
+			"use the latest copy of that file, or erase the keys again if their values are not new", ambiguousKeys, e.LogPath)
 	}
 	return nil
 }
@@ -112,22 +123,37 @@ func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
 	return withoutArchives.RepeatAfterRecovery(records.WithSuspendedPartitions(ctx))
 }
 
-// findStaleKeys returns the erased keys that have a lower version than their tombstones, and no new data.
-func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys []string, err error) {
+// findStaleKeys returns the erased keys of suspended partitions that have a lower version than their tombstones, and no new data.
+// In any other partition such a value is ambiguous: clients may have written it after a recovery that log does not know.
+func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys, ambiguousKeys []string, err error) {
 	var mutex sync.Mutex
 	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		switch {
-		case !current.Version.Less(log.Tombstones[key]):
+		// The version of a choice of settle is above all others, however old its value is.
+		age := provenance.GetSourceVersion(current.Plaintext, current.Version)
+		switch tombstone := log.Tombstones[key]; {
+		case current.Version == tombstone || !age.Less(tombstone):
 		case log.isFromLaterBackup(key, current):
 			log.Tombstones[key] = current.Version // After lost disks, the versions have begun again.
-		default:
+		case e.isServed(key) && current.Exists():
+			ambiguousKeys = append(ambiguousKeys, key)
+		case !e.isServed(key):
 			staleKeys = append(staleKeys, key)
 		}
 		return nil
 	})
-	return staleKeys, err
+	slices.Sort(ambiguousKeys)
+	return staleKeys, ambiguousKeys, err
+}
+
+// isServed reports whether clients can write key. They cannot in a cluster without servers.
+func (e *Eraser) isServed(key string) bool {
+	if e.Store == nil {
+		return false
+	}
+	clusterMap := e.Store.Map()
+	return !clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(e.Keyring.GetRecordID(key)))
 }
 
 // isFromLaterBackup reports whether a restore has taken current from a backup that began after every erasure of key.

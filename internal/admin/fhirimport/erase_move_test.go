@@ -8,8 +8,10 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/erasurelist"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -64,4 +66,18 @@ func TestErasureEmptiesTheChartsDepartures(t *testing.T) {
 	if countAfter := countLists(); err != nil || countBefore != 2 || countAfter != 0 {
 		t.Errorf("the record has %d lists before the erasure and %d after it, error %v; expected 2 and 0", countBefore, countAfter, err)
 	}
+}
+
+// s1ops-2
+func TestErasureIsRepeatedForAValueThatSettleHasChosen(t *testing.T) {
+	f := newErasureFixture(t)
+	const key = "Patient/0/note"
+	chosen := f.Memory.Records[key]
+	f.erasePatient()
+	source := chosen.Version
+	chosen.Version = wire.Version{Counter: 1 << 62}
+	chosen.Provenance = provenance.AppendSourceVersion(chosen.Provenance, chosen.Version, source)
+	f.Memory.Records[key] = chosen
+	requireNoError(t, f.eraser.RepeatBeforeResumption(t.Context()))
+	f.checkErased()
 }
