@@ -40,4 +40,12 @@ An erasure writes all of its records.
 
 ## Cost
 
-Each bulk write waits for one more read.
+Each bulk write waits for one more read, and for the end of the read in progress. These are records per second in three alternated runs, with all processes on four cores of a shared machine:
+
+| Command | Before | After |
+|---|---|---|
+| `BenchmarkRestore`, 40,000 records, round trip 20 ms | 4,007, 3,959, 4,074 | 4,358, 4,601, 3,994 |
+| `BenchmarkRestore`, 20,000 records, round trip 200 ms | 1,127, 1,226, 1,104 | 872, 950, 888 |
+| A first import of 40,000 lists into a `dev` cluster | 1,764, 1,881, 1,853 | 1,861, 1,828, 1,919 |
+
+So the cost is within the noise where the CPU is the limit, and about 22% where the round trip is. It was not measured with more cores.

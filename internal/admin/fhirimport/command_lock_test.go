@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -148,6 +149,29 @@ func TestPausedRestoreUndoesNoOtherCommand(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAbandonedRestoreCreatesNoKeyInAnErasedChart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "restore-2", "expected no record", func(t *testing.T) {
+		const noteKey = "Patient/0/note"
+		c := newNamedChartOfA(t)
+		c.Memory.EditValue(noteKey, true, func([]byte) []byte { return []byte("text") })
+		saved := c.beginBackup().Finish()
+		delete(c.Memory.Records, noteKey)
+		c.Memory.InterceptWrite = func(key string, write func() error) error {
+			if key == noteKey {
+				c.Memory.InterceptWrite = nil
+				c.abandonCommand()
+				requireNoError(t, c.eraseUnderLock())
+			}
+			return write()
+		}
+		_, _ = c.Restore(t.Context(), saved, backup.RestoreOptions{Keys: []string{noteKey}}) // It has lost the lock.
+		if c.Memory.Records[noteKey].Exists() {
+			t.Errorf("the erased chart has %s, expected no record", noteKey)
+		}
+	})
 }
 
 func TestImportThatClosesARestoredConflictDecidesTheWriteInFlight(t *testing.T) {
