@@ -31,6 +31,16 @@ above 128 KiB. So they grew with the number of slow servers, and two sites of a 
 A server's queued replies above 8 KiB share 48 MiB. A connection charges a frame until its buffer is released, and not until its bytes are sent, because 4 MiB stay allocated until the last byte.
 Smaller frames are not counted, so that ordinary reads touch no shared counter. A refusal alone would let eight stalled readers deny all large reads, so a full budget also closes such connections.
 
+## Result, and what is not covered
+
+With 240 servers, a site at 20 Mbit/s, another cut off and six liars at a third, 16 callers wrote and read values of 100 bytes to 4 MiB for 50 s under `ulimit -d 524288`.
+All 5,612 requests succeeded, and the gateway peaked at 276 MiB (one run).
+
+Two kinds of memory remain outside the budgets. Neither has been shown to exceed a limit, and neither has been tried:
+
+- A server's partial requests, up to one frame for each connection. To refuse one wastes its upload, and to pause it lets slow clients delay fast ones.
+- Genuine request tables of many different records, each near 1 MB, in one gateway's concurrent writes.
+
 ## Cost
 
 A member that lags by more than the budget misses writes until anti-entropy repairs them. It missed them before too, from 40 MiB on.
