@@ -15,6 +15,8 @@ A chart admits a patient only if every member who may be another person is unbou
 - It runs while the command plans. The conditional write of the chart shard rejects the patient if other sources have bound or released a member since.
 - A confirmation may join another source's bound patient only if the chart has an entry of that source, which the operator can have seen.
 
+With the rule, that model mixed no persons in 5,000 new seeds. It now also unbinds before half of its confirmations.
+
 The rule replaces the check of a confirmation's rivals. The refusals after an interrupted change of bindings stay, because they also keep entries from being lost.
 
 ## Options

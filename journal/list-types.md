@@ -33,4 +33,11 @@ A `Patient` of an earlier release names nothing, and behaves as before until an 
 ## Cost
 
 An import reads the `Patient` of each chart whose lists it merges, unless the export has that `Patient`. It writes the `Patient` once more when the chart gets a new type, which changes the record's version.
+Six servers and the import shared four cores of a busy machine for 3,000 patients with two lists each, in three alternating runs. The differences are within the runs' spread.
+
+| Records per second | Before | After |
+|---|---|---|
+| First import, 9,000 records | 744, 683, 626 | 746, 703, 673 |
+| Incremental import, 3,000 lists | 701, 739, 692 | 652, 764, 604 |
+
 FHIR searches and creates fail on a deleted imported list, and in an erased chart, until somebody stores a Bundle.

@@ -54,6 +54,7 @@ type operatorModel struct {
 	isClaimed     map[int]bool // by patient; an export that was not undone has had a resource of the patient
 	boundCharts   map[int]int  // by patient
 	isRenamed     map[int]bool // by patient; the source has named another person, whom nobody has confirmed
+	vacatedCharts []int        // from which a patient was unbound
 	mayHaveGaps   bool         // this step has blocked a chart
 }
 
@@ -293,7 +294,9 @@ func (m *operatorModel) undoRuns(previous map[listedCode]int) {
 // restoreOverlappingBackup follows the runbook for a new cluster.
 func (m *operatorModel) restoreOverlappingBackup() {
 	isUnbound := func(chart int) bool { return !slices.Contains(slices.Collect(maps.Values(m.boundCharts)), chart) }
-	if slices.ContainsFunc(m.charts, func(chart int) bool { return isUnbound(chart) && m.hasClientPatient(chart) }) {
+	// A real export starts again if a vacated chart gets another patient meanwhile.
+	mayHaveHadPerson := func(chart int) bool { return m.hasClientPatient(chart) || slices.Contains(m.vacatedCharts, chart) }
+	if slices.ContainsFunc(m.charts, func(chart int) bool { return isUnbound(chart) && mayHaveHadPerson(chart) }) {
 		m.finishExport(m.importExport(m.createExport(true)))
 		return // the steps below expect no blocked patient
 	}

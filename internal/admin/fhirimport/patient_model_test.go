@@ -143,6 +143,7 @@ func (m *operatorModel) vacateClaimedCharts() bool {
 	if len(sourceIDs) == 0 {
 		return false
 	}
+	m.vacatedCharts = append(m.vacatedCharts, vacatedCharts...)
 	for _, patient := range patients {
 		delete(m.boundCharts, patient)
 		delete(m.isClaimed, patient)
