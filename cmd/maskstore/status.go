@@ -23,9 +23,10 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show each server's state, the servers that the repair agents suspect, undecided records,
 certificates that expire within 30 days, and how many more failures the weakest group tolerates.
 
-It exits with 0 only if all servers are active, no record is undecided and a repair agent reaches
-every server. With --can-stop or --can-stop-site, it exits with 0 only if every affected group would
-keep a write quorum and a repair agent could activate the servers again. It stops nothing.`,
+It exits with 0 only if all servers are active, no record is undecided, no archive fails, and a
+repair agent reaches every server. With --can-stop or --can-stop-site, it exits with 0 only if every
+affected group would keep a write quorum and a repair agent could activate the servers again. It
+stops nothing.`,
 		Example: "  maskstore status\n  maskstore status --can-stop s3 --can-stop-site site-7",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

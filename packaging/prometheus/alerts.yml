@@ -28,6 +28,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot save the disk positions with which it detects restored disks."
+      - alert: MaskstoreArchiveFailing
+        expr: maskstore_repair_archive_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is stopped, damaged or full, so earlier values are being lost."
 
   - name: maskstore-availability
     rules:

@@ -27,6 +27,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: repair-1}
             exp_annotations: {summary: "repair-1 cannot save the disk positions with which it detects restored disks."}
+  - name: a failing archive is critical after a minute
+    interval: 1m
+    input_series:
+      - series: maskstore_repair_archive_failing{instance="repair-1"}
+        values: 0 1 1 1
+    alert_rule_test:
+      - {alertname: MaskstoreArchiveFailing, eval_time: 1m}
+      - alertname: MaskstoreArchiveFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: repair-1}
+            exp_annotations: {summary: "The archive of repair-1 is stopped, damaged or full, so earlier values are being lost."}
   - name: a bulk command is reported once it has been unfinished for two hours
     interval: 1m
     input_series:

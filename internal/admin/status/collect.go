@@ -70,6 +70,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	report := newReport(clusterMap, servers, mergeFindings(append(findings, accused)))
 	for index, found := range findings {
 		agents[index].Release = found.Release
+		agents[index].ArchiveError = found.ArchiveError
 		agents[index].MissedServers = slices.DeleteFunc(found.Unreachable, func(id string) bool {
 			serverIndex, isMember := clusterMap.FindServer(id)
 			return !isMember || servers[serverIndex].State == StateUnreachable

@@ -98,6 +98,8 @@ type Agent struct {
 	Detail    string `json:"detail,omitempty"`
 	// MissedServers answered the caller but not this agent, which therefore cannot activate them.
 	MissedServers []string `json:"missed_servers,omitempty"`
+	// ArchiveError says why its archive may lack versions or values. The agent repairs nonetheless.
+	ArchiveError string `json:"archive_error,omitempty"`
 }
 
 // Certificate is a certificate that expires within pki.ExpiryWarningPeriod.
@@ -135,7 +137,16 @@ func (r *Report) Err() error {
 	case r.BelowQuorumCount > 0:
 		return fmt.Errorf("%d partitions lack a write quorum of servers that are not suspects", r.BelowQuorumCount)
 	}
-	return r.checkAgents(r.RepairAgents, r.Servers)
+	return errors.Join(r.checkAgents(r.RepairAgents, r.Servers), r.checkArchives())
+}
+
+func (r *Report) checkArchives() error {
+	for _, agent := range r.RepairAgents {
+		if agent.ArchiveError != "" {
+			return fmt.Errorf("the archive of repair agent %s is failing", agent.ID)
+		}
+	}
+	return nil
 }
 
 func (r *Report) countServers(state string) (count int) {

@@ -103,6 +103,9 @@ func (r *Report) writeFindings(output io.Writer) {
 		} else if len(agent.MissedServers) > 0 {
 			fmt.Fprintf(output, "Repair agent %s does not reach %s.\n", agent.ID, strings.Join(agent.MissedServers, ", "))
 		}
+		if agent.ArchiveError != "" {
+			fmt.Fprintf(output, "Repair agent %s reports %s\n", agent.ID, agent.ArchiveError)
+		}
 	}
 	if !hasAnswer {
 		fmt.Fprintf(output, "Suspects: unknown, because none of the %d configured repair agents answered.\n", len(r.RepairAgents))

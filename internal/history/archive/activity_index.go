@@ -92,6 +92,9 @@ func (d database) readActivity(query history.ActivityQuery, firstDay, now time.T
 					activity.Events = append(activity.Events, event)
 				}
 			}
+			if err := keys.Error(); err != nil {
+				return activity, err // The next seek would clear it.
+			}
 		}
 	}
 	return activity, nil

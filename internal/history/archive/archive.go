@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/history"
@@ -54,6 +52,7 @@ type Archive struct {
 	options    Options
 	network    Network
 	database   database
+	health     *health
 	fetches    chan confirmation
 	startedAt  time.Time
 	instanceID string // see history.ErasureState
@@ -72,15 +71,19 @@ type Archive struct {
 
 // Open creates the directory if it does not exist.
 func Open(network Network, options Options) (*Archive, error) {
+	return openArchive(network, options, newHealth(options.Logger))
+}
+
+func openArchive(network Network, options Options, health *health) (*Archive, error) {
 	clusterMap := network.Map()
 	getGeneration := func(record wire.RecordID) uint64 { return network.Map().Recovery.GetGeneration(record) }
-	db, stored, err := openDatabase(options.Directory, clusterMap.ClusterID, getGeneration, options.Logger)
+	db, stored, err := openDatabase(options.Directory, clusterMap.ClusterID, getGeneration, health)
 	if err != nil {
-		return nil, fmt.Errorf("open the archive %s: %w", options.Directory, err)
+		return nil, fmt.Errorf("it does not open: %w", err)
 	}
 	now := getWallTime()
 	a := &Archive{
-		startedAt: now, instanceID: rand.Text(),
+		startedAt: now, instanceID: rand.Text(), health: health,
 		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
 		tally: newTally(), coverage: newCoverage(stored, clusterMap, now),
 		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
@@ -99,18 +102,27 @@ func (a *Archive) Close() error { return errors.Join(a.saveProgress(), a.databas
 
 // Run reads the journals until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
-	var tasks errgroup.Group
-	repeatTask := func(interval time.Duration, task func() error) {
-		tasks.Go(func() error {
-			for clock.Sleep(ctx, interval) {
-				if err := task(); err != nil && ctx.Err() == nil {
-					a.options.Logger.Error("the archive cannot use its directory", "directory", a.options.Directory, "error", err)
-				}
-			}
-			return nil
+	var tasks sync.WaitGroup
+	startTask := func(task func()) {
+		tasks.Go(func() {
+			defer a.health.recoverPanic()
+			task()
 		})
 	}
-	repeatTask(flushInterval, a.saveProgress)
+	repeatTask := func(interval time.Duration, task func() error) {
+		startTask(func() {
+			for clock.Sleep(ctx, interval) {
+				if err := task(); err != nil && ctx.Err() == nil {
+					a.health.recordError(err)
+				}
+			}
+		})
+	}
+	repeatTask(flushInterval, func() error {
+		a.health.setFlushStart(time.Now())
+		defer a.health.setFlushStart(time.Time{})
+		return a.saveProgress()
+	})
 	repeatTask(expiryInterval, func() error { return a.expireVersions(ctx, getWallTime().Add(-a.options.Retention)) })
 	repeatTask(resolutionTime, func() error {
 		a.mutex.Lock()
@@ -119,18 +131,18 @@ func (a *Archive) Run(ctx context.Context) {
 		return nil
 	})
 	for range fetchConcurrency {
-		tasks.Go(func() error { a.runFetches(ctx); return nil })
+		startTask(func() { a.runFetches(ctx) })
 	}
 	readers := map[string]bool{}
 	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, pollInterval) {
 		for _, server := range a.network.Map().Servers {
 			if !readers[server.ID] {
 				readers[server.ID] = true
-				tasks.Go(func() error { a.followJournal(ctx, server.ID); return nil })
+				startTask(func() { a.followJournal(ctx, server.ID) })
 			}
 		}
 	}
-	_ = tasks.Wait() // No task fails.
+	tasks.Wait()
 }
 
 func (a *Archive) followJournal(ctx context.Context, serverID string) {
@@ -198,7 +210,8 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 		}
 	}
 	if err := errors.Join(a.database.addFacts(confirmed, now), a.database.addEvents(events)); err != nil {
-		panic(err) // The tally never repeats a fact. A database without a log fails only if it is closed or corrupt.
+		a.health.stopArchive(err) // The tally never repeats a fact, so no later checkpoint may be saved.
+		return
 	}
 	for _, c := range confirmed {
 		if a.isFetchDueLocked(c) {
@@ -235,11 +248,12 @@ func (a *Archive) saveProgress() error {
 	freeBytes, err := a.database.getFreeBytes()
 	a.mutex.Lock()
 	a.freeBytes = freeBytes
-	err = errors.Join(err, a.database.saveState(a.coverage.clusterMap.ClusterID, a.coverage.getStoredForm()))
+	if err = errors.Join(err, a.health.stopped.Err()); err == nil {
+		err = a.database.saveState(a.coverage.clusterMap.ClusterID, a.coverage.getStoredForm())
+	}
 	a.mutex.Unlock()
 	if err == nil && freeBytes < minFreeBytesForValues {
-		a.options.Logger.Error("the archive's disk is almost full, so it stores no further values",
-			"directory", a.options.Directory, "free_bytes", freeBytes)
+		a.health.recordError(fmt.Errorf("its disk has only %d free bytes, so it stores no further values", freeBytes))
 	}
 	return errors.Join(err, a.flushChangesBefore(time.Now()))
 }

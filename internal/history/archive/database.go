@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,22 +54,11 @@ type database struct {
 	getGeneration func(wire.RecordID) uint64
 }
 
-// pebbleLogger keeps only errors.
-type pebbleLogger struct{ *slog.Logger }
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.Error("the archive's database has failed", "error", fmt.Sprintf(format, arguments...))
-}
-
-func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
-
 func openDatabase(
-	directory, clusterID string, getGeneration func(wire.RecordID) uint64, logger *slog.Logger,
+	directory, clusterID string, getGeneration func(wire.RecordID) uint64, health *health,
 ) (database, storedCoverage, error) {
 	options := &pebble.Options{
-		DisableWAL: true, Logger: pebbleLogger{logger},
+		DisableWAL: true, Logger: pebbleLogger{health}, EventListener: health.newEventListener(),
 		MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, // Two memtables count as part of the cache.
 	}
 	// Writes far outnumber reads, and neither ciphertext nor hashes compress.

@@ -30,7 +30,7 @@ func (f *databaseFixture) check(err error) {
 func getFirstGeneration(wire.RecordID) uint64 { return 0 }
 
 func newDatabaseFixture(t *testing.T) *databaseFixture {
-	db, _, err := openDatabase(t.TempDir(), "test", getFirstGeneration, slog.Default())
+	db, _, err := openDatabase(t.TempDir(), "test", getFirstGeneration, newHealth(slog.Default()))
 	f := &databaseFixture{t, db}
 	f.check(err)
 	t.Cleanup(func() { f.check(db.Close()) })
@@ -111,13 +111,13 @@ func TestVersionExpiresOnlyAfterItsReplacement(t *testing.T) {
 
 func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	db, _, err := openDatabase(directory, "first", getFirstGeneration, slog.Default())
+	db, _, err := openDatabase(directory, "first", getFirstGeneration, newHealth(slog.Default()))
 	f := &databaseFixture{t, db}
 	f.check(err)
 	f.check(db.saveState("first", storedCoverage{}))
 	f.check(db.Flush())
 	f.check(db.Close())
-	if _, _, err := openDatabase(directory, "second", getFirstGeneration, slog.Default()); err == nil || !strings.Contains(err.Error(), "belongs to cluster first") {
+	if _, _, err := openDatabase(directory, "second", getFirstGeneration, newHealth(slog.Default())); err == nil || !strings.Contains(err.Error(), "belongs to cluster first") {
 		t.Errorf("opening returned %v, expected a refusal", err)
 	}
 }

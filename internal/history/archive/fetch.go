@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -48,7 +49,7 @@ func (a *Archive) runFetches(ctx context.Context) {
 
 func (a *Archive) completeFetch(ctx context.Context, stored confirmation) {
 	if err := a.archiveValue(ctx, stored); err != nil {
-		a.options.Logger.Error("the archive cannot store a value", "record", stored.record, "error", err)
+		a.health.recordError(fmt.Errorf("store a value of record %v: %w", stored.record, err))
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

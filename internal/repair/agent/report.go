@@ -18,6 +18,8 @@ type Report struct {
 	Backlog map[string]int `json:"backlog,omitempty"`
 	// Unreachable holds the IDs of the servers whose last poll failed or showed another map. The agent cannot activate them.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// ArchiveError says why the agent's archive may lack versions or values.
+	ArchiveError string `json:"archive_error,omitempty"`
 }
 
 // UndecidedRecord is a record on which Servers say that they abstain.

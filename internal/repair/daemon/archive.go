@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/history/archive"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -15,20 +16,20 @@ const maxArchiveRequestBytes = 16 << 20
 
 // addArchiveRoutes answers 204 on an agent without an archive, so that a caller can tell that from a failure.
 func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
-	queryArchive := func(ctx context.Context, callerID string, query history.Query) (any, error) {
-		return d.archive.Query(ctx, callerID, query)
+	queryArchive := func(ctx context.Context, a *archive.Archive, callerID string, query history.Query) (any, error) {
+		return a.Query(ctx, callerID, query)
 	}
-	listActivity := func(ctx context.Context, _ string, query history.ActivityQuery) (any, error) {
-		return d.archive.ListActivity(ctx, query)
+	listActivity := func(ctx context.Context, a *archive.Archive, _ string, query history.ActivityQuery) (any, error) {
+		return a.ListActivity(ctx, query)
 	}
-	eraseValues := func(ctx context.Context, _ string, erasures []history.Erasure) (any, error) {
-		return len(erasures), d.archive.Erase(ctx, erasures)
+	eraseValues := func(ctx context.Context, a *archive.Archive, _ string, erasures []history.Erasure) (any, error) {
+		return len(erasures), a.Erase(ctx, erasures)
 	}
-	scanValues := func(ctx context.Context, _ string, query history.ScanQuery) (any, error) {
-		return d.archive.ScanValues(ctx, query)
+	scanValues := func(ctx context.Context, a *archive.Archive, _ string, query history.ScanQuery) (any, error) {
+		return a.ScanValues(ctx, query)
 	}
-	exchangeErasureState := func(_ context.Context, _ string, request history.ErasureState) (any, error) {
-		return d.archive.ExchangeErasureState(request)
+	exchangeErasureState := func(_ context.Context, a *archive.Archive, _ string, request history.ErasureState) (any, error) {
+		return a.ExchangeErasureState(request)
 	}
 	mux.Handle("POST "+history.ErasureStatePath, newArchiveHandler(d, exchangeErasureState, pki.RoleAdmin))
 	mux.Handle("POST "+history.ScanPath, newArchiveHandler(d, scanValues, pki.RoleAdmin))
@@ -39,7 +40,8 @@ func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
 
 // newArchiveHandler admits role and the administrator.
 func newArchiveHandler[Input any](
-	d *daemon, execute func(ctx context.Context, callerID string, input Input) (any, error), role pki.Role,
+	d *daemon, execute func(ctx context.Context, a *archive.Archive, callerID string, input Input) (any, error),
+	role pki.Role,
 ) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := pki.GetPeerIdentity(*request.TLS)
@@ -64,15 +66,12 @@ func newArchiveHandler[Input any](
 		if !d.admitCaller(writer, request) {
 			return
 		}
-		if !d.archiveUsers.TryRLock() {
-			http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
-			return
-		}
 		// The listener's timeouts are too short for a compaction. Its connections support deadlines.
 		controller := http.NewResponseController(writer)
 		_ = controller.SetReadDeadline(time.Time{})
-		output, err := execute(request.Context(), caller.ID, input)
-		d.archiveUsers.RUnlock()
+		output, err := d.archive.Execute(request.Context(), func(a *archive.Archive) (any, error) {
+			return execute(request.Context(), a, caller.ID, input)
+		})
 		_ = controller.SetWriteDeadline(time.Now().Add(time.Minute))
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -84,9 +83,9 @@ func newArchiveHandler[Input any](
 	}
 }
 
-// runArchive closes the archive when ctx ends.
-func (d *daemon) runArchive(ctx context.Context) error {
-	d.archive.Run(ctx)
-	d.archiveUsers.Lock()
-	return d.archive.Close()
+func (d *daemon) checkArchive() error {
+	if d.archive == nil {
+		return nil
+	}
+	return d.archive.CheckHealth()
 }

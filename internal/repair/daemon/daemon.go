@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,9 +21,7 @@ type daemon struct {
 	*Connection
 	agent     *agent.Agent
 	positions *positionFile
-	archive   *archive.Archive // may be nil
-	// archiveUsers is shared by the requests that use archive, and held exclusively once that closes.
-	archiveUsers sync.RWMutex
+	archive   *archive.Service // may be nil
 }
 
 // Run runs a repair agent until ctx ends or one of its listeners fails.
@@ -41,32 +38,28 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	positions := openPositionFile(configuration.StateDirectory, logger)
 	agent := agent.New(connection, agent.Options{Logger: logger, Positions: positions})
 	d := &daemon{Connection: connection, agent: agent, positions: positions}
+	d.Go(d.agent.Run)
+	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
+	group, ctx := errgroup.WithContext(ctx)
 	if configuration.ArchiveDirectory != "" {
 		retention := time.Duration(configuration.ArchiveRetentionDays) * 24 * time.Hour
 		options := archive.Options{Directory: configuration.ArchiveDirectory, Retention: retention, Logger: logger}
-		if d.archive, err = archive.Open(d.coordinator, options); err != nil {
-			return errors.Join(err, listener.Close())
-		}
+		d.archive = archive.StartService(ctx, d.coordinator, options)
+		defer d.archive.WaitUntilClosed()
 	}
-	d.Go(d.agent.Run)
-	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
 	logger.Info("repair agent started", "id", d.Credentials.Identity().ID, "listen", listener.Addr().String(), "epoch", d.Store().Map().Epoch)
 
 	registry := monitor.NewRegistry("repair", func() time.Time { return d.Credentials.Identity().NotAfter })
 	registry.MustRegister(collector{d})
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, d.checkReady) })
 	group.Go(func() error { return d.serveReport(ctx, listener, logger) })
-	if d.archive != nil {
-		group.Go(func() error { return d.runArchive(ctx) })
-	}
 	positions.saveUntilDone(ctx)
 	return group.Wait()
 }
 
 func (d *daemon) checkReady() error {
 	now := time.Now()
-	return errors.Join(d.Credentials.CheckUsable(now, d.Store().IsRevoked), d.positions.checkSaved(now))
+	return errors.Join(d.Credentials.CheckUsable(now, d.Store().IsRevoked), d.positions.checkSaved(now), d.checkArchive())
 }
 
 func (d *daemon) getReport() (report agent.Report) {

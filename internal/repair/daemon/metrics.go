@@ -21,6 +21,7 @@ var (
 	suspectsMetric  = newMetric("suspect_servers", "Servers that have sent a forged reply since the agent started.")
 	laggingMetric   = newMetric("lagging_servers", "Active servers that stay behind although they are being repaired.")
 	unsavedMetric   = newMetric("positions_unsaved", "1 while the agent cannot save the servers' disk positions.")
+	archiveMetric   = newMetric("archive_failing", "1 while the agent's archive is stopped, damaged or unable to store values.")
 	epochMetric     = newMetric("map_epoch", "Epoch of the agent's cluster map.")
 )
 
@@ -58,6 +59,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		isUnsaved = 1
 	}
 	sendGauge(unsavedMetric, isUnsaved)
+	isArchiveFailing := 0
+	if c.checkArchive() != nil {
+		isArchiveFailing = 1
+	}
+	sendGauge(archiveMetric, isArchiveFailing)
 
 	report := c.getReport()
 	sendGauge(undecidedMetric, len(report.Undecided))

@@ -50,6 +50,9 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 		writer.Header().Set("Content-Type", "application/json")
 		report := d.getReport()
 		report.Release = buildinfo.GetVersion()
+		if err := d.checkArchive(); err != nil {
+			report.ArchiveError = err.Error()
+		}
 		_ = json.NewEncoder(writer).Encode(report) // The caller sees a truncated body.
 	})
 	mux.HandleFunc("POST "+copyJobPath, d.serveCopyJob)

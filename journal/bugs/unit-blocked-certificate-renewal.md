@@ -1,0 +1,9 @@
+# The packaged unit kept a gateway from installing its renewed certificate
+
+- **ID:** 0.6 reports-5. **Status:** fixed.
+- **Found by:** a model-run tester who followed up earlier reports.
+- **Symptom:** The gateway logged "chown: operation not permitted", and kept its old certificate.
+- **Cause:** The replacement of a file always called `fchown`, which the unit's filter denies.
+- **Fix:** It changes only an owner that differs. No other code calls `chown`.
+- **Test:** `TestEqualOwnerNeedsNoChown` in internal/atomicfile.
+- **Cost:** One `fstat` for each replacement.
