@@ -28,6 +28,7 @@ should not get the keys. After an interruption, run the command again.`,
 	}
 	addConfigFlag(publish, provision.AdminConfigFileName)
 	addJSONFlag(publish)
+	publish.Flags().Bool("withdraw-keys", false, "replace published value keys that the secrets file lacks, because their directory is lost")
 	command := &cobra.Command{Use: "fleet", Short: "Deliver certificates and value keys to workstations and gateways"}
 	command.AddCommand(publish)
 	return command
@@ -40,6 +41,9 @@ func runFleetPublish(command *cobra.Command, _ []string) error {
 	}
 	publication, err := fleet.NewPublication(command.Context(), admin)
 	if err != nil {
+		return err
+	}
+	if publication.WithdrawsKeys, err = command.Flags().GetBool("withdraw-keys"); err != nil {
 		return err
 	}
 	store, err := openRecordStore(command)

@@ -80,7 +80,7 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 	c.confirmation.trustedUntil.Store(c.confirmation.expiresAt.Load())
 	// A confirmation that is due brings the list too, and an agent exchanges lists with every server.
 	if c.confirmation.isValid() && !options.IsForRepair {
-		c.firstRefresh.done = make(chan struct{})
+		c.firstRefresh.require()
 	}
 	c.StartTask(c.runMaintenance)
 	c.StartTask(func(ctx context.Context) { options.Credentials.WatchFiles(ctx, options.Logger) })

@@ -73,7 +73,21 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 		return
 	}
-	c.waitForFirstRefresh(ctx, b.Record, timeout)
+	if !c.firstRefresh.isDue.Load() {
+		c.runOperation(ctx, b)
+		return
+	}
+	err := c.runAfterRefresh(ctx, b.Record, b.Deadline-clock.Now(), func() bool {
+		c.runOperation(ctx, b)
+		return b.Err == nil
+	})
+	if err != nil {
+		b.ReadResult = register.ReadResult{}
+		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+}
+
+func (c *Coordinator) runOperation(ctx context.Context, b *blockingOperation) {
 	c.Start(&b.Operation)
 	select {
 	case <-b.done:

@@ -6,10 +6,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/sentinel"
 )
 
@@ -17,7 +23,27 @@ import (
 func (c *Coordinator) RefreshRevocations(ctx context.Context) error {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	return c.refreshRevocationsFrom(ctx, wire.RecordID{byte(rand.Uint32()), byte(rand.Uint32())})
+	return c.refreshRevocationsFrom(ctx, c.selectResponsiveGroup())
+}
+
+// selectResponsiveGroup returns a record whose group has a write quorum that has just answered, or else the most such members.
+func (c *Coordinator) selectResponsiveGroup() wire.RecordID {
+	clusterMap, now := c.Map(), clock.Now()
+	isResponsive := make([]bool, len(clusterMap.Servers))
+	for index, server := range clusterMap.Servers {
+		health := c.GetPeer(server).Health()
+		isResponsive[index] = health.Connected && (health.WaitingSince == 0 || now-health.WaitingSince < rpc.StallTime)
+	}
+	first := rand.Uint32N(uint32(clusterMap.PartitionCount))
+	selected, selectedCount := first, 0
+	for offset := uint32(0); int(offset) < clusterMap.PartitionCount && selectedCount < clusterMap.Thresholds().WriteQuorum; offset++ {
+		partition := (first + offset) % uint32(clusterMap.PartitionCount)
+		if count := clusterMap.CountMembers(partition, isResponsive); count > selectedCount {
+			selected = partition
+			selectedCount = count
+		}
+	}
+	return clusterMap.GetFirstRecordID(selected)
 }
 
 // refreshRevocationsFrom exchanges lists with the group of record. The answers that a read needs include that of
@@ -32,16 +58,17 @@ func (c *Coordinator) refreshRevocationsFrom(ctx context.Context, record wire.Re
 	}
 }
 
-// exchangeWithGroup returns early if an answer brings another map.
+// exchangeWithGroup needs a deadline. It returns early if an answer brings another map.
 func (c *Coordinator) exchangeWithGroup(ctx context.Context, clusterMap *cluster.Map, partition uint32) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.background, cancel)()
+	deadline, _ := ctx.Deadline() // A longer timeout gives a slow link's first download more time alone.
 	group := clusterMap.GetGroup(partition)
 	outcomes := make(chan error, len(group))
 	for _, index := range group {
 		isNeeded := func() bool { return ctx.Err() == nil }
-		c.startGatedExchange(clusterMap.Servers[index], getDownloadTimeout(ctx), isNeeded, func(_ *wire.Reply, err error) {
+		c.startGatedExchange(clusterMap.Servers[index], time.Until(deadline)/2, isNeeded, func(_ *wire.Reply, err error) {
 			outcomes <- err
 		})
 	}
@@ -67,37 +94,76 @@ func (c *Coordinator) exchangeWithGroup(ctx context.Context, clusterMap *cluster
 	return nil
 }
 
-// firstRefresh precedes a client's first operation, because a command exits before the first poll.
+// firstRefresh precedes a client's first result, because a command exits before the first poll.
 type firstRefresh struct {
+	isDue atomic.Bool
 	start sync.Once
-	done  chan struct{}
+	ended chan struct{} // closed when the first attempt has ended
+	// repetition lets one operation at a time repeat a failed attempt.
+	repetition *semaphore.Weighted
 }
 
-// waitForFirstRefresh takes at most half of timeout, and ignores a failure. The operation needs as many answers as
-// the refresh, so it then normally fails too, and names the cause.
-func (c *Coordinator) waitForFirstRefresh(ctx context.Context, record wire.RecordID, timeout time.Duration) {
+func (r *firstRefresh) require() {
+	r.isDue.Store(true)
+	r.ended = make(chan struct{})
+	r.repetition = semaphore.NewWeighted(1)
+}
+
+// runAfterRefresh calls runOperation, and returns an error if that may have counted a revoked server's vote.
+//
+// It waits for the refresh for at most half of timeout, and starts the operation even after a failure.
+// The operation needs as many answers, but retries and names the cause. If it succeeds, the refresh follows it.
+func (c *Coordinator) runAfterRefresh(
+	ctx context.Context, record wire.RecordID, timeout time.Duration, runOperation func() (isSuccess bool),
+) error {
 	r := &c.firstRefresh
-	if r.done == nil {
-		return
-	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(c.background, cancel)()
 	r.start.Do(func() {
 		c.StartTask(func(background context.Context) {
-			defer close(r.done)
-			background, cancel := applyDefaultTimeout(background)
+			defer close(r.ended)
+			background, cancel := context.WithTimeout(background, max(timeout, engine.DefaultTimeout))
 			defer cancel()
-			_ = c.refreshRevocationsFrom(background, record)
+			if c.refreshRevocationsFrom(background, record) == nil {
+				r.isDue.Store(false)
+			}
 		})
 	})
+	timer := time.NewTimer(timeout / 2)
+	defer timer.Stop()
 	select {
-	case <-r.done:
-		return
-	default:
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout/2)
-	defer cancel()
-	select {
-	case <-r.done:
+	case <-r.ended:
+	case <-timer.C:
 	case <-ctx.Done():
-	case <-c.background.Done():
 	}
+	isRefreshed := !r.isDue.Load()
+	formerList := c.options.Store.Revocations()
+	if !runOperation() || isRefreshed {
+		return nil
+	}
+	if err := c.repeatFirstRefresh(ctx, record); err != nil {
+		return fmt.Errorf("the current revocation list has not arrived; a large one may need a longer timeout once: %w", err)
+	}
+	if c.options.Store.Revocations().GetVersion() != formerList.GetVersion() {
+		return errors.New("a new revocation list has arrived during the operation, which may have counted a revoked server's vote")
+	}
+	return nil
+}
+
+func (c *Coordinator) repeatFirstRefresh(ctx context.Context, record wire.RecordID) error {
+	r := &c.firstRefresh
+	if err := r.repetition.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.repetition.Release(1)
+	for r.isDue.Load() {
+		err := c.refreshRevocationsFrom(ctx, record)
+		if err == nil {
+			r.isDue.Store(false)
+		} else if !clock.Sleep(ctx, minRoundInterval) {
+			return err
+		}
+	}
+	return nil
 }

@@ -30,6 +30,9 @@ const (
 
 // Publication is what Publish delivers, and to whom.
 type Publication struct {
+	// WithdrawsKeys lets Publish replace a record that has a key which the secrets lack.
+	WithdrawsKeys bool
+
 	certificates []issued.Certificate
 	secrets      *envelope.Secrets
 	signingKey   ed25519.PrivateKey
@@ -116,7 +119,7 @@ func parsePublished(document []byte, authorityKey ed25519.PublicKey) (published 
 }
 
 // mergeDocument returns the successor of a host's document, or nil if that has all that p delivers. A slower or restored
-// publisher therefore withdraws no renewal, and no key unless it has another new one, which only a lost directory causes.
+// publisher therefore withdraws neither a renewal nor a key.
 func (p Publication) mergeDocument(document []byte, certificate issued.Certificate) ([]byte, error) {
 	published, isSigned := parsePublished(document, p.getAuthorityKey())
 	// A breached client may have copied another host's document.
@@ -129,12 +132,13 @@ func (p Publication) mergeDocument(document []byte, certificate issued.Certifica
 	}
 	keyIDs := p.secrets.ListValueKeyIDs()
 	addsKey := slices.ContainsFunc(keyIDs, func(id envelope.KeyID) bool { return !slices.Contains(published.keyIDs, id) })
+	dropsKey := slices.ContainsFunc(published.keyIDs, func(id envelope.KeyID) bool { return !slices.Contains(keyIDs, id) })
 	switch {
 	case !addsKey && !isRenewal:
 		return nil, nil
-	case !addsKey && len(published.keyIDs) > len(keyIDs):
+	case dropsKey && !p.WithdrawsKeys:
 		return nil, fmt.Errorf("it has the value keys %v, and the secrets file had only %v at the start; "+
-			"if the other keys are lost, run \"maskstore key add\" first", published.keyIDs, keyIDs)
+			"if the directory that added the others is lost, pass --withdraw-keys", published.keyIDs, keyIDs)
 	}
 	return hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey)
 }

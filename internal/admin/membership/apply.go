@@ -70,6 +70,8 @@ type change struct {
 	// current is the map on which this change builds. A map with other servers in the store is a conflict.
 	current *cluster.Map
 	faulty  []cluster.Server // members that failed to catch up
+	// lacksAgent says that no agent could copy to some joining server in the latest copyAhead.
+	lacksAgent bool
 }
 
 func newChange(env remote.Environment, options Options) *change {

@@ -31,6 +31,7 @@ func (c *change) copyAhead(draft *cluster.Map) (failed []cluster.Server) {
 	for len(remaining) > 0 && len(agents) > 0 && c.env.Err() == nil {
 		remaining, agents = a.runOnAgents(remaining, agents)
 	}
+	c.lacksAgent = len(c.Agents) > 0 && len(remaining)+len(a.refused) > 0
 	options := scan.CopyAheadOptions{ReportPartition: func() { a.addProgress(1) }}
 	return c.replicator.CopyAhead(c.current, mergeJoins(append(remaining, a.refused...)), options)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -105,9 +106,10 @@ func (c *change) requireFloors(draft *cluster.Map) error {
 }
 
 // requireFloorsOfNewMembers returns an error if a write quorum would depend on the floor of the member that joins,
-// while one that has joined before still awaits its own. This command activates members, but only an agent sets floors.
+// while another one still awaits its own. This command activates members, but only an agent sets floors.
+// A liar can report that too, so the other one must have joined in this change, unless the agents have failed.
 func (c *change) requireFloorsOfNewMembers(draft *cluster.Map) error {
-	if len(c.current.PreviousServers) == 0 {
+	if len(c.current.PreviousServers) == 0 && !c.lacksAgent {
 		return nil
 	}
 	original := c.current.GetOriginalMembership()
@@ -125,10 +127,10 @@ func (c *change) requireFloorsOfNewMembers(draft *cluster.Map) error {
 			continue
 		}
 		joined, _ := original.GetChange(partition)
-		for _, id := range joined {
-			if state, hasAnswered := states[partition][id]; hasAnswered && state != wire.TermFloored {
-				return cmp.Or(c.checkConflict(), fmt.Errorf("partition %d would be left without a write quorum: %s has joined it, "+
-					`but accepts no writes until a repair agent reaches it; check the agents with "maskstore status"`, partition, id))
+		for _, id := range slices.Sorted(maps.Keys(states[partition])) {
+			if states[partition][id] != wire.TermFloored && (c.lacksAgent || slices.Contains(joined, id)) {
+				return cmp.Or(c.checkConflict(), fmt.Errorf("partition %d would be left without a write quorum: %s "+
+					`accepts no writes until a repair agent reaches it; check the agents with "maskstore status"`, partition, id))
 			}
 		}
 	}

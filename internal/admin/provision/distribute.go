@@ -147,8 +147,8 @@ func (i *Issuer) isServerRevoked(result exchangeResult) bool {
 	return err == nil && !slices.ContainsFunc(certificates, func(c Certificate) bool { return c.isUsable(time.Now()) })
 }
 
-// pushRevocations sends the list to all servers. The report omits the revoked ones, unless the others
-// are too few to keep a revoked host from every write quorum, and to give each client the list.
+// pushRevocations sends the list to all servers. The report omits the revoked ones, unless they
+// alone could answer a client's request for the list, and then its read.
 func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator) (RevocationReport, error) {
 	round, err := i.exchangeWithAll(ctx, client, true, func(round exchangeRound) error {
 		for _, result := range round.results {
@@ -162,7 +162,8 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 		return RevocationReport{}, err
 	}
 	report := RevocationReport{Version: i.store.Revocations().GetVersion(), Unconfirmed: []ServerFailure{}}
-	if round.requireMembers(round.getIntersectionSize(), exchangeResult.getError) == nil {
+	requiredCount := round.clusterMap.GroupSize - round.clusterMap.Thresholds().Exclusion + 1
+	if round.requireMembers(requiredCount, exchangeResult.getError) == nil {
 		round.results = slices.DeleteFunc(round.results, i.isServerRevoked)
 	}
 	for _, result := range round.results {

@@ -8,12 +8,15 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -140,4 +143,53 @@ func TestArchiveThatMissedARevocationRefusesTheClient(t *testing.T) {
 	if c.dialArchive(configPath)() {
 		t.Error("the archive answered a revoked certificate")
 	}
+}
+
+// s1access-4
+func TestCommandCountsNoVoteOfARevokedServerAfterAnOutage(t *testing.T) {
+	c := startCluster(t)
+	configPath := c.createWorkstation("ward")
+	c.putRecord("key", "--config", configPath)
+	c.revokeServerKey(c.Servers[0])
+	c.killProcesses(c.Servers[1], c.Servers[2], c.Servers[3])
+	// The revoked server and the two paused ones are just enough for a read.
+	for _, server := range c.Servers[4:] {
+		c.check(server.Pause())
+		defer time.AfterFunc(4*time.Second, func() { _ = server.Resume() }).Stop()
+	}
+	c.runCommand(exitUnavailable, "get", "key", "--config", configPath, "--timeout", "6s")
+}
+
+// s1access-7
+func TestRevocationFailsIfTheRevokedServersCouldAnswerARead(t *testing.T) {
+	c := startCluster(t)
+	c.expectText(c.runCommand(1, "cert", "revoke", "--accept-outage", c.Servers[0].ID, c.Servers[1].ID, c.Servers[2].ID), "unconfirmed: ")
+}
+
+// s1access-5
+func TestArchiveAnswersWhileOtherGroupsAreDown(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Faults: new(0), GroupSize: 1, ServerCount: 4, PartitionCount: 64, RepairAgentCount: 1, ArchiveCount: 1}
+	c := liveCluster{t, clustertest.Start(t, options), t.TempDir()}
+	c.killProcesses(c.Servers[1:]...)
+	for range 10 {
+		if !c.dialArchive(c.ClientConfigPath())() {
+			t.Fatal("the archive refused a valid certificate")
+		}
+	}
+}
+
+func TestAuditListsNoBlindWriteWithARequestIDAsARead(t *testing.T) {
+	knownbug.ExpectFailure(t, "s1access-8", "lists the write as a read", func(t *testing.T) {
+		c := startWithArchive(t)
+		configPath := c.createWorkstation("ward")
+		c.waitUntil("the archive covered the present", func() bool {
+			return c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1s").Run() == nil
+		})
+		c.putRecord("key", "--request-id", "first", "--config", configPath)
+		output, _ := c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1h").Output() // It names a gap before the start.
+		if regexp.MustCompile(`read +"?key`).Match(output) {
+			t.Errorf("audit lists the write as a read: %s", output)
+		}
+	})
 }

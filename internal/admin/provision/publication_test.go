@@ -225,3 +225,14 @@ func TestRestoreAndInspectFetchAPublishedKey(t *testing.T) {
 	c.expectText(c.runCommand(0, "inspect", "--values", "key", "--config", inspectingPath), "value of key")
 	c.runCommand(0, "restore", "--overwrite", "--key", "key", "backup", "--config", restoringPath)
 }
+
+// s1access-6
+func TestPublicationWithdrawsAnotherDirectorysKeyOnlyOnRequest(t *testing.T) {
+	c := startCluster(t)
+	restored := getConfigFlag(c.copyAdminDirectory(c.Directory))
+	c.addValueKey()
+	c.runCommand(0, "fleet", "publish")
+	c.runCommand(0, "key", "add", restored)
+	c.expectText(c.runFailingCommand(1, "fleet", "publish", restored), "--withdraw-keys")
+	c.runCommand(0, "fleet", "publish", "--withdraw-keys", restored)
+}

@@ -13,7 +13,7 @@ import (
 
 const firstFormatVersion = 1
 
-// migrateErasures may be repeated. It marks the versions below each erasure, because the bound itself ends with a recovery.
+// migrateErasures may be repeated. It marks the versions below each erasure, because the bound itself ends with any recovery, earlier ones too.
 func (d database) migrateErasures() error {
 	erasures, err := d.NewIter(&pebble.IterOptions{LowerBound: []byte{erasureTable}, UpperBound: []byte{erasureTable + 1}})
 	if err != nil {
@@ -38,7 +38,7 @@ func (d database) migrateErasure(tombstone versionID) error {
 	for facts.First(); facts.Valid(); facts.Next() { // Only an indexed batch can fail.
 		_ = batch.Set(encodeFactKey(decodeVersionKey(facts.Key()), factErased), []byte{1}, nil)
 	}
-	bound := binary.BigEndian.AppendUint64(appendETag(nil, tombstone.etag), d.getGeneration(tombstone.record))
+	bound := binary.BigEndian.AppendUint64(appendETag(nil, tombstone.etag), 0)
 	_ = batch.Set(encodeRecordKey(erasureTable, tombstone.record), bound, nil)
 	return errors.Join(facts.Close(), batch.Commit(pebble.NoSync))
 }

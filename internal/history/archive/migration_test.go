@@ -36,3 +36,16 @@ func TestErasureOfTheFirstFormatOutlastsARecovery(t *testing.T) {
 		t.Errorf("the entries are %+v with error %v, expected one erased version", page.Entries, err)
 	}
 }
+
+// s1access-3
+func TestErasureOfTheFirstFormatSparesTheWritesAfterAnEarlierRecovery(t *testing.T) {
+	f := newDatabaseFixture(t)
+	f.getGeneration = func(wire.RecordID) uint64 { return 5 }
+	f.check(f.Set(encodeRecordKey(erasureTable, wire.RecordID{1}), appendETag(nil, wire.Version{Counter: 9}), pebble.NoSync))
+	f.check(f.migrateErasures())
+	f.check(f.loadErasures())
+	f.addVersion(1, 1, startTime)
+	if counters, _ := f.listValues(1); !slices.Equal(counters, []uint64{1}) {
+		t.Errorf("the versions %v have values, expected 1", counters)
+	}
+}
