@@ -19,14 +19,19 @@ type accessGate struct {
 	admittedBy sync.Map
 }
 
-// getEffectiveRole returns the role with which peer may send a request of the given kind. Exchange needs no privilege.
-func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identity, kind wire.Kind) pki.Role {
+// getEffectiveRole returns the role with which peer may send request. Exchange needs no privilege.
+func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identity, request *wire.Request) pki.Role {
+	kind := request.Kind
 	if current.HasBeenActivated() || kind == wire.KindExchange || peer.HoldsAuthorityKey {
 		return peer.Role
 	}
 	// The mark keeps the data, and only withdraws it from votes. A group that has lost most disks can endorse
 	// no agent, so the mark would otherwise arrive after the first activation by recover, and undo it.
 	if peer.Role == pki.RoleRepair && kind == wire.KindMarkStaleDisk {
+		return peer.Role
+	}
+	// Every client can ask for the positions. The agent needs the table to decide whether to mark.
+	if peer.Role == pki.RoleRepair && request.Positions != nil && request.Positions.Table.Stamp.Sequence == 0 {
 		return peer.Role
 	}
 	isUnprovenAgent := peer.Role == pki.RoleRepair && !g.hasAdmitted(current, peer)

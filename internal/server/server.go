@@ -173,7 +173,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 func (s *server) handleRequest(client transportserver.Responder, request *wire.Request) {
 	current := s.replica.Load()
 	peer := client.Identity()
-	principal := access.Principal{ID: peer.ID, Role: s.gate.getEffectiveRole(current, peer, request.Kind)}
+	principal := access.Principal{ID: peer.ID, Role: s.gate.getEffectiveRole(current, peer, request)}
 	switch {
 	case request.Kind == wire.KindEndorse || request.Kind == wire.KindAdmit:
 		client.Respond(s.gate.handleRequest(current, peer, request))

@@ -32,7 +32,7 @@ var reinstatementMutations = []Mutation{
 	},
 	{
 		Name: "any-replaced-directory-is-intact", File: "repair/agent/positions.go", Test: "TestCopiesOfReinstatedVolumesAreOld",
-		Old: "GetPosition(formatPreviousKey(server))", New: "GetPosition(formatReplacedKey(server, reported))",
+		Old: "reported.AtOpening.DirectoryID == previous.DirectoryID && ", New: "",
 	},
 	{
 		Name: "floor-needs-no-witness", File: "repair/terms/partition.go", Test: "TestFloorWaitsForMembersThatHaveKeptTheirTerms",

@@ -44,6 +44,7 @@ type adversary struct {
 	feignsRecovery bool
 	// inventsInspections attacks only progress, so it is off while faults need the liars' acknowledgements.
 	inventsInspections bool
+	positionTables     []wire.PositionTable // see replayPositions
 	source             rand.PCG
 	random             *rand.Rand
 }
@@ -77,6 +78,8 @@ func (a *adversary) handleCall(c *call) {
 		reply.Batch = a.inventBatch(c, selected)
 	case kind == wire.KindHeartbeat:
 		reply.AgentIDs = a.inventAgentIDs()
+	case kind == wire.KindExchangePositions:
+		reply.Positions = a.replayPositions(request.Positions.Table)
 	case kind.IsCommand(): // It acknowledges, and changes nothing.
 	case kind == wire.KindStatus:
 		reply.Map = request.Map

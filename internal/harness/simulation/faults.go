@@ -157,7 +157,11 @@ func (r *run) crashAgent() {
 	r.checkSuspects(r.agents[index])
 	r.agents[index].stop()
 	r.agents = slices.Delete(r.agents, index, index+1)
-	r.startAgent(r.agentOptions)
+	options := r.agentOptions
+	if options.Positions != nil && r.drawBool(0.5) { // It has lost its file.
+		options.Positions = positionTable{}
+	}
+	r.startAgent(options)
 }
 
 // installTriggers injects faults at the moments at which they do the most harm.

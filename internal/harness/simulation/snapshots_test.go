@@ -56,7 +56,8 @@ func TestStorageFailureAtTheLastPollHidesNoOldDisk(t *testing.T) {
 	for _, server := range restored {
 		server.disk.ReplaceFile("000000000001.segment", nil, false)
 		s.require(server.replica.Maintain(s.now) != nil, "the storage of %s has not failed", server.ID)
-		options.Positions.SetPosition(server.ID, server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position)
+		position := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position
+		options.Positions.SetEntry(server.ID, options.Positions.GetEntry(server.ID).Advance(position))
 	}
 	agent.stop()
 	s.removeAllRules()
@@ -177,9 +178,9 @@ func TestMemoryImageOfAReplacedDirectoryStopsServing(t *testing.T) {
 	restored := s.servers[:8]
 	for _, server := range restored { // The image was restored before, and its directory was marked and refilled.
 		position := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position
-		positions[fmt.Sprintf("%s/%x", server.ID, position.Current.DirectoryID)] = position
+		replaced := positions[server.ID].Advance(position)
 		position.Current.DirectoryID++
-		positions[server.ID] = position
+		positions[server.ID] = replaced.Advance(position)
 	}
 	s.startAgent(agent.Options{Positions: positions})
 	s.runFor(time.Second)

@@ -98,6 +98,7 @@ func (s *simulation) addClient() *host {
 
 func (s *simulation) startAgent(options agent.Options) *host {
 	h := s.addHost(pki.RoleRepair, cluster.NewMemoryStore(s.initialMap))
+	options.PositionSigner = positionSigner{}
 	h.agent = agent.New(h, options)
 	h.Go(h.agent.Run)
 	s.agents = append(s.agents, h)

@@ -74,7 +74,8 @@ var permittedSenders = [256]senders{
 	wire.KindEndorse: repairAgent,
 	wire.KindAdmit:   repairAgent,
 
-	wire.KindReadJournal: repairAgent,
+	wire.KindReadJournal:       repairAgent,
+	wire.KindExchangePositions: repairAgent,
 }
 
 // IsAuthorized reports whether principal may send request.

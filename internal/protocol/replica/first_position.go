@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -64,7 +65,8 @@ func (r *Replica) releaseFirstPosition() (needsSave bool) {
 
 func (r *Replica) mayBeUncheckedSource(partition uint32) bool {
 	p := &r.partitions[partition]
-	return p.getState() == wire.StateRecovering || len(p.undecided) > 0 || r.hasUnreadableData(partition)
+	hasRecoveringRecord := slices.Contains(slices.Collect(maps.Values(p.undecided)), wire.StateRecovering)
+	return p.getState() == wire.StateRecovering || hasRecoveringRecord || r.hasUnreadableData(partition)
 }
 
 // clearPositionBeforeRepair requires that the manifest is current. A copy from before the activation

@@ -73,6 +73,9 @@ func (r *Replica) Maintain(now time.Duration) error {
 		return err
 	}
 	m.observedSyncCount = r.syncCount.Load()
+	if err := r.savePositionTable(now); err != nil {
+		return err
+	}
 	r.scrubStep(now)
 	if cap(m.valueBuffer) > maxCompactionStepBytes {
 		m.valueBuffer = nil

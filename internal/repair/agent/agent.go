@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/detection"
 	"pickett.example/maskstore/internal/repair/ownership"
+	"pickett.example/maskstore/internal/repair/positions"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/scan"
 	"pickett.example/maskstore/internal/repair/task"
@@ -32,7 +33,7 @@ const (
 	defaultAntiEntropyInterval = 10 * time.Second
 )
 
-// Options configure an Agent. A zero field selects its default. Only Positions affects safety.
+// Options configure an Agent. A zero field selects its default. Only Positions and PositionSigner affect safety.
 type Options struct {
 	Logger *slog.Logger
 	// PollInterval is the time between two Status requests to one server.
@@ -44,7 +45,9 @@ type Options struct {
 	// PageSize is the number of records in one List reply.
 	PageSize int
 	// Positions lets the agent detect old disks. If it is nil, a catch-up masks only one in each group.
-	Positions PositionStore
+	Positions positions.Store
+	// PositionSigner is required with Positions.
+	PositionSigner positions.Signer
 }
 
 // Agent catches up every server that is not active, repairs active ones, and names those that lie.
@@ -62,8 +65,9 @@ type Agent struct {
 	openRound *summaryRound
 	lastRound *summaryRound // the latest that has begun, until it ends
 	forkFence forkFence
-	copyJob   *runningCopyJob // may be nil
-	terms     *terms.Keeper   // that of the last map with ballots, or nil
+	copyJob   *runningCopyJob      // may be nil
+	terms     *terms.Keeper        // that of the last map with ballots, or nil
+	exchanger *positions.Exchanger // nil without Options.Positions
 	// usesOnlyActiveSources is set in a command, which has no saved positions and so cannot detect an old disk.
 	usesOnlyActiveSources bool
 
@@ -83,12 +87,17 @@ type watch struct {
 	nextEarlyCopyAt time.Duration
 	refills         refillBudget
 
-	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
-	directoryID   uint64 // likewise
-	openingID     uint64 // likewise
-	hasOldDisk    bool
-	isDiskIntact  bool // see isOpeningIntact
-	isRolledBack  bool // its position has fallen without a restart
+	checkedBootID uint64        // at the last comparison of the server's disk with the saved position
+	directoryID   uint64        // likewise
+	openingID     uint64        // likewise
+	checkedAt     time.Duration // likewise
+	// mergedOpeningID is the latest opening after whose first poll the agent has merged the servers' tables.
+	mergedOpeningID uint64
+	isMerging       bool
+	hasOldDisk      bool
+	foundOldAt      time.Duration // when the old disk was found, or answered again after oldDiskTimeout
+	isDiskIntact    bool          // see isOpeningIntact
+	isRolledBack    bool          // its position has fallen without a restart
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 
@@ -113,6 +122,7 @@ func New(env remote.Environment, options Options) *Agent {
 	}
 	if options.Positions != nil {
 		agent.CheckReply = agent.checkSource
+		agent.exchanger = positions.NewExchanger(env, agent.Caller, options.Positions, options.PositionSigner)
 	}
 	routine, routineEnvironment := replicator.NewRoutineReplicator()
 	agent.routine = routine
@@ -124,6 +134,9 @@ func New(env remote.Environment, options Options) *Agent {
 func (a *Agent) Run() {
 	a.env.Go(a.runAntiEntropy)
 	a.env.Go(a.runHeartbeats)
+	if a.exchanger != nil {
+		a.env.Go(a.exchanger.Run)
+	}
 	for a.env.Err() == nil {
 		for _, server := range remote.GetServers(a.env.Store().Map()) {
 			if watch := a.getWatch(server.ID); !watch.isRunning {

@@ -1,41 +1,26 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/positions"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // This file detects disks that were restored from an old copy (docs/recovery.md, "Old disks").
 
+const (
+	// mergeTimeout is how long the first poll of an opening waits for the merge. The catch-up's wait then begins without it.
+	mergeTimeout = 200 * time.Millisecond
+	// An old disk that has answered no poll for oldDiskTimeout is no source, and no longer counts against another one.
+	oldDiskTimeout = 5 * time.Second
+)
+
 var errUncheckedDisk = errors.New("the server has restarted, and its disk may be an old copy")
-
-// PositionStore keeps the last position that each server has reported, also across the agent's restarts. It must not block.
-type PositionStore interface {
-	// GetPosition returns the zero position for an unknown server.
-	GetPosition(serverID string) wire.DiskPosition
-	SetPosition(serverID string, position wire.DiskPosition)
-}
-
-// savedPositions are those of one server. They differ while read errors hide the end of the log with which it started.
-type savedPositions struct {
-	latest, lastComparable wire.DiskPosition
-}
-
-// isAheadOf reports whether the directory that these positions belong to has been opened with a shorter log.
-func (p savedPositions) isAheadOf(reported wire.DiskPosition) bool {
-	wasBehind := reported.BeforeRepair != p.latest.BeforeRepair && reported.BeforeRepair.IsBehind(p.lastComparable.Current)
-	return wasBehind || reported.OpeningID != p.latest.OpeningID && reported.AtOpening.IsBehind(p.latest.Current)
-}
-
-func (a *Agent) getSavedPositions(server cluster.Server) savedPositions {
-	lastComparable := a.options.Positions.GetPosition(server.ID)
-	return savedPositions{cmp.Or(a.options.Positions.GetPosition(formatUnreadableKey(server)), lastComparable), lastComparable}
-}
 
 // pollAndCheckDisk is PollServer, and compares the server's disk with the saved position. A catch-up masks
 // one old disk in a group. If two sites have one, they become incomplete, so that they are no sources.
@@ -43,19 +28,23 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if a.options.Positions == nil {
 		return a.PollServer(server)
 	}
-	saved := a.getSavedPositions(server) // It must be older than the reply, also if agents share the store.
 	if watch.acceptance != nil {
 		a.SendCommand(server, watch.acceptance) // The next comparison repeats it if it fails.
 		watch.acceptance = nil
 	}
+	saved := a.options.Positions.GetEntry(server.ID) // It must be older than the reply, and a merge may change it meanwhile.
 	reply, pollErr := a.PollServer(server)
+	if reply != nil && !watch.isMerged(reply) && !watch.isMerging && a.mergePositions(server, watch, reply.Control.Position.OpeningID) {
+		saved = a.options.Positions.GetEntry(server.ID)
+		reply, pollErr = a.PollServer(server)
+	}
 	// A server that lacks a revocation may have active partitions, so its position still counts.
-	if reply == nil {
-		return nil, pollErr
+	if reply == nil || !watch.isMerged(reply) {
+		return reply, pollErr
 	}
 	var command wire.Command
 	switch needsNewID := a.comparePosition(server, watch, saved, reply.Control); {
-	case watch.isRolledBack || a.isSecondOldDisk(server):
+	case watch.isRolledBack || a.isSecondOldDisk(server, watch):
 		command = &wire.MarkStaleDisk{BootID: reply.Control.BootID, IsIntact: watch.isDiskIntact}
 	case needsNewID:
 		command = &wire.ChangeDirectoryID{DirectoryID: reply.Control.Position.Current.DirectoryID}
@@ -70,57 +59,96 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if err != nil {
 		return nil, err
 	}
-	a.comparePosition(server, watch, saved, reply.Control)
+	if watch.isMerged(reply) {
+		a.comparePosition(server, watch, saved, reply.Control)
+	}
 	return reply, pollErr
 }
 
-// comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
+func (w *watch) isMerged(status *wire.Reply) bool {
+	return status.Control.Position.OpeningID == w.mergedOpeningID
+}
+
+// mergePositions merges what other agents knew before openingID began, and reports whether that has ended within mergeTimeout.
+func (a *Agent) mergePositions(server cluster.Server, watch *watch, openingID uint64) (hasEnded bool) {
+	ended := a.env.NewSignal()
+	watch.isMerging = true
+	a.env.Go(func() {
+		a.exchanger.MergeAfterRestart(server.ID)
+		watch.mergedOpeningID = openingID
+		watch.isMerging = false
+		ended.Notify()
+	})
+	task.WaitUntil(a.env, ended, a.env.Now()+mergeTimeout, func() bool { return !watch.isMerging })
+	return !watch.isMerging
+}
+
+// comparePosition keeps the saved position while it shows an old disk, so that every other agent sees that too.
 // An old disk that has caught up needs a new directory ID, because later snapshots with its ID may be ahead of its position.
-func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions savedPositions, status *wire.ControlReply) (needsNewID bool) {
-	reported, saved := status.Position, positions.latest
-	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
-	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
-	isBehind := wasReplaced || positions.isAheadOf(reported)
-	mayBeSource := status.Server.RecoveringCount+status.Server.UndecidedCount > 0 || reported.HasUnreadableData
+func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved positions.Entry, status *wire.ControlReply) (needsNewID bool) {
+	reported, now := status.Position, a.env.Now()
+	isOtherDirectory := saved.IsOtherDirectory(reported)
+	wasReplaced := isOtherDirectory && reported.Current.DirectoryID == saved.Previous.DirectoryID
+	// Any directory but a new one may lack the saved one's writes, whether or not an agent has seen it before.
+	isForeign := wasReplaced || (isOtherDirectory && !isNewDirectory(status))
+	isBehind := wasReplaced || saved.IsAheadOf(reported)
+	mayBeSource := mayBeRecoveringSource(status)
 	// A process that was restored from a memory image is still active, so no catch-up would mask it.
-	hasFallen := reported.OpeningID == saved.OpeningID && (wasReplaced || reported.Current.IsBehind(saved.Current))
+	hasFallen := saved.HasFallenTo(reported) || (wasReplaced && reported.OpeningID == saved.GetLatest().OpeningID)
+	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
+	isOld := (isBehind || isForeign || (watch.hasOldDisk && !isNewDirectory(status))) && mayBeSource
+	isNewlyOld := isOld && !watch.hasOldDisk
 	if reported.OpeningID != watch.openingID {
 		// Copies advance the position of an old disk, so a restart does not make it intact.
-		watch.isDiskIntact = (watch.isDiskIntact || !watch.hasOldDisk) && a.isOpeningIntact(server, reported, positions, wasReplaced)
+		watch.isDiskIntact = (watch.isDiskIntact || !watch.hasOldDisk) && isOpeningIntact(reported, saved, isForeign)
 		watch.openingID = reported.OpeningID
+	} else if isNewlyOld && !isOpeningIntact(reported, saved, isForeign) { // A table has arrived late.
+		watch.isDiskIntact = false
 	}
 	watch.isDiskIntact = watch.isDiskIntact && !hasFallen
 	keepsDirectoryID := reported.Current.DirectoryID == watch.directoryID
 	watch.isRolledBack, watch.directoryID = hasFallen || watch.isRolledBack && keepsDirectoryID, reported.Current.DirectoryID
 	needsNewID = (isBehind || watch.hasOldDisk && keepsDirectoryID) && !mayBeSource
-	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
-	isOld := (isBehind || watch.hasOldDisk) && mayBeSource
-	if isOld && !watch.hasOldDisk {
+	if isNewlyOld {
 		a.logger.Warn("a server has started from an old copy of its disk", "server", server.ID)
 	}
-	isComparable := reported.AtOpening.Length != wire.UnknownLength && reported.BeforeRepair.Length != wire.UnknownLength || !reported.HasUnreadableData
-	// The saved directory stays the current one until the other has served.
-	if !isOld && !needsNewID && !watch.isRolledBack && (!isOtherDirectory || status.Server.ActiveCount > 0) {
-		if isOtherDirectory {
-			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
-			a.options.Positions.SetPosition(formatPreviousKey(server), saved)
-		}
-		a.savePosition(server, reported, isComparable)
+	if isNewlyOld || !a.hasAnswered(watch) {
+		watch.foundOldAt = now
+	}
+	// The saved directory stays the current one until the other has served. An empty one is not even the first.
+	isCurrentDirectory := status.Server.ActiveCount > 0 || (!isOtherDirectory && (mayBeSource || !saved.IsZero()))
+	if !isOld && !needsNewID && !watch.isRolledBack && isCurrentDirectory {
+		a.exchanger.SaveEntry(server.ID, saved.Advance(reported))
 	}
 	if watch.acceptance = nil; !isOld && reported.BeforeRepair != (wire.LogPosition{}) {
 		watch.acceptance = &wire.AcceptDisk{OpeningID: reported.OpeningID}
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
+	watch.checkedAt = now
 	return needsNewID
 }
 
-// isOpeningIntact reports whether the server's directory has all that the agent last saw in it. A replaced directory must also
+// isNewDirectory reports whether the running server has created its directory, or has been marked. Both take the boot ID as
+// the directory ID, and make every partition incomplete. So an agent has since activated or reinstated each complete one.
+func isNewDirectory(status *wire.ControlReply) bool {
+	directoryID := status.Position.Current.DirectoryID
+	return directoryID == status.BootID || directoryID == status.Position.OpeningID
+}
+
+// mayBeRecoveringSource reports whether a catch-up may rely on data that the server had at its start.
+// A server keeps BeforeRepair while an undecided record is such data, unless an agent has accepted its disk.
+func mayBeRecoveringSource(status *wire.ControlReply) bool {
+	hasRecoveringRecords := status.Server.UndecidedCount > 0 && status.Position.BeforeRepair != wire.LogPosition{}
+	return status.Server.RecoveringCount > 0 || hasRecoveringRecords || status.Position.HasUnreadableData
+}
+
+// isOpeningIntact reports whether the server's directory has all that an agent last saw in it. Another directory must also
 // be the one that the saved directory has replaced, and in its first opening since, because an earlier one may have raised its terms.
-func (a *Agent) isOpeningIntact(server cluster.Server, reported wire.DiskPosition, positions savedPositions, wasReplaced bool) bool {
-	if !wasReplaced {
-		return !positions.isAheadOf(reported)
+func isOpeningIntact(reported wire.DiskPosition, saved positions.Entry, isForeign bool) bool {
+	if !isForeign {
+		return !saved.IsAheadOf(reported)
 	}
-	previous := a.options.Positions.GetPosition(formatPreviousKey(server)).Current
+	previous := saved.Previous
 	isFirstOpening := reported.BeforeRepair == reported.AtOpening
 	return reported.AtOpening.DirectoryID == previous.DirectoryID && isFirstOpening && !reported.AtOpening.IsBehind(previous)
 }
@@ -131,33 +159,28 @@ func (a *Agent) hasIntactDisk(serverID string, bootID uint64) bool {
 	return watch.checkedBootID == bootID && watch.isDiskIntact
 }
 
-func (a *Agent) savePosition(server cluster.Server, position wire.DiskPosition, isComparable bool) {
-	store, unreadableKey := a.options.Positions, formatUnreadableKey(server)
-	if !isComparable {
-		store.SetPosition(unreadableKey, position)
-		return
-	}
-	if store.SetPosition(server.ID, position); store.GetPosition(unreadableKey).OpeningID != 0 {
-		store.SetPosition(unreadableKey, wire.DiskPosition{})
-	}
-}
+func (a *Agent) hasAnswered(watch *watch) bool { return a.env.Now() < watch.checkedAt+oldDiskTimeout }
 
-// formatUnreadableKey returns the PositionStore's key for a savedPositions.latest that is not comparable.
-func formatUnreadableKey(server cluster.Server) string { return server.ID + "/unreadable" }
-
-// formatPreviousKey returns the PositionStore's key for the directory that server had last before its current one.
-func formatPreviousKey(server cluster.Server) string { return server.ID + "/previous" }
-
-// formatReplacedKey returns the PositionStore's key for a directory that server has had before its current one.
-func formatReplacedKey(server cluster.Server, position wire.DiskPosition) string {
-	return fmt.Sprintf("%s/%x", server.ID, position.Current.DirectoryID)
-}
-
-// isSecondOldDisk reports whether server and a server of another site have old disks.
-func (a *Agent) isSecondOldDisk(server cluster.Server) bool {
-	return a.getWatch(server.ID).hasOldDisk && slices.ContainsFunc(a.env.Store().Map().Servers, func(other cluster.Server) bool {
-		return other.Site != server.Site && a.getWatch(other.ID).hasOldDisk
+// hasOtherOldDisk reports whether a server of another site has an old disk, answers polls, and satisfies isCounted.
+func (a *Agent) hasOtherOldDisk(server cluster.Server, isCounted func(*watch) bool) bool {
+	return slices.ContainsFunc(a.env.Store().Map().Servers, func(otherServer cluster.Server) bool {
+		other := a.getWatch(otherServer.ID)
+		return otherServer.Site != server.Site && other.hasOldDisk && a.hasAnswered(other) && isCounted(other)
 	})
+}
+
+// isSecondOldDisk reports whether server must be marked. A mark cannot be undone, so the other old disk must still answer.
+// The disk that was found first stays a source, unless the other outlasts oldDiskTimeout.
+func (a *Agent) isSecondOldDisk(server cluster.Server, own *watch) bool {
+	return own.hasOldDisk && a.hasOtherOldDisk(server, func(other *watch) bool {
+		hasPrecedence := other.foundOldAt <= own.foundOldAt || other.checkedAt >= other.foundOldAt+oldDiskTimeout
+		return hasPrecedence && other.checkedAt > own.foundOldAt
+	})
+}
+
+// isOnlyOldDisk reports whether a catch-up may use the old disk of server, which it then masks.
+func (a *Agent) isOnlyOldDisk(server cluster.Server, own *watch) bool {
+	return a.hasAnswered(own) && !a.hasOtherOldDisk(server, func(*watch) bool { return true })
 }
 
 // checkSource refuses what a restarted server reports from its disk, until pollAndCheckDisk has accepted that disk.
@@ -171,8 +194,9 @@ func (a *Agent) checkSource(server cluster.Server, reply *wire.Reply) error {
 	default:
 		return nil
 	}
-	isChecked := bootID == a.getWatch(server.ID).checkedBootID && !a.isSecondOldDisk(server)
-	if isChecked || a.getSavedPositions(server).latest.OpeningID == 0 || !reliesOnRestartedDisk(reply) {
+	watch := a.getWatch(server.ID)
+	isChecked := bootID == watch.checkedBootID && (!watch.hasOldDisk || a.isOnlyOldDisk(server, watch))
+	if isChecked || !reliesOnRestartedDisk(reply) {
 		return nil
 	}
 	return errUncheckedDisk

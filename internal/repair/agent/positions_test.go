@@ -8,15 +8,10 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// knownPositions has a saved position for every server.
-type knownPositions struct{ PositionStore }
-
-func (knownPositions) GetPosition(string) wire.DiskPosition { return wire.DiskPosition{OpeningID: 1} }
-
 func TestRestartedServerIsNoSourceBeforeItsDiskIsChecked(t *testing.T) {
 	const checkedBootID = 1
 	server := cluster.Server{ID: "s1"}
-	a := &Agent{options: Options{Positions: knownPositions{}}, watches: map[string]*watch{server.ID: {checkedBootID: checkedBootID}}}
+	a := &Agent{watches: map[string]*watch{server.ID: {checkedBootID: checkedBootID}}}
 	for _, kind := range []wire.Kind{wire.KindSummarize, wire.KindSketch, wire.KindList} {
 		for bootID, expected := range map[uint64]error{checkedBootID: nil, checkedBootID + 1: errUncheckedDisk} {
 			reply := &wire.Reply{Kind: kind, State: wire.StateRecovering, Control: &wire.ControlReply{BootID: bootID}}

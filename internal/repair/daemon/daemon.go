@@ -31,12 +31,15 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 		return err
 	}
 	defer connection.Close()
+	positions, err := openPositionFile(ctx, configuration.StateDirectory, logger)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", configuration.Listen)
 	if err != nil {
 		return err
 	}
-	positions := openPositionFile(configuration.StateDirectory, logger)
-	agent := agent.New(connection, agent.Options{Logger: logger, Positions: positions})
+	agent := agent.New(connection, agent.Options{Logger: logger, Positions: positions, PositionSigner: positionSigner{connection}})
 	d := &daemon{Connection: connection, agent: agent, positions: positions}
 	d.Go(d.agent.Run)
 	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)

@@ -16,83 +16,89 @@ import (
 
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/positions"
 )
 
 const (
 	positionFileName     = "disk-positions"
 	positionSaveInterval = time.Second
+	positionReadTimeout  = 30 * time.Second
 	// positionSaveTimeout is how long a save may take before the agent reports that it is not ready.
 	positionSaveTimeout = 10 * time.Second
 )
 
-// positionFile is a repair.PositionStore in the agent's state directory.
+// positionFile is a positions.Store in the agent's state directory.
 type positionFile struct {
 	path   string
 	logger *slog.Logger
 
 	mutex         sync.Mutex
-	positions     map[string]wire.DiskPosition
+	entries       map[string]positions.Entry
 	saveStartedAt time.Time // zero unless a save is running
 	saveErr       error     // of the last save that has ended
 }
 
-// openPositionFile starts without positions if the file is damaged, because no restarted server serves without an agent.
-func openPositionFile(stateDirectory string, logger *slog.Logger) *positionFile {
-	f := &positionFile{path: filepath.Join(stateDirectory, positionFileName), logger: logger, positions: map[string]wire.DiskPosition{}}
-	if err := f.loadPositions(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Error("cannot read the servers' disk positions, so a disk that was restored before now is not detected", "file", f.path, "error", err)
-	}
-	return f
-}
-
-func (f *positionFile) loadPositions() error {
+// openPositionFile retries a failed read for positionReadTimeout, because the first save replaces the file.
+// After that, and if the file is damaged, the agent relies on the tables that the servers hold.
+func openPositionFile(ctx context.Context, stateDirectory string, logger *slog.Logger) (*positionFile, error) {
+	f := &positionFile{path: filepath.Join(stateDirectory, positionFileName), logger: logger, entries: map[string]positions.Entry{}}
+	deadline := time.Now().Add(positionReadTimeout)
 	data, err := os.ReadFile(f.path)
-	if err != nil {
-		return err
+	for err != nil && !errors.Is(err, fs.ErrNotExist) && time.Now().Before(deadline) {
+		logger.Warn("cannot read the servers' disk positions yet", "file", f.path, "error", err)
+		if !clock.Sleep(ctx, positionSaveInterval) {
+			return nil, err
+		}
+		data, err = os.ReadFile(f.path)
 	}
-	positions, err := decodePositions(data)
-	maps.Copy(f.positions, positions)
-	return err
+	if err == nil {
+		var entries map[string]positions.Entry
+		entries, err = decodePositions(data)
+		maps.Copy(f.entries, entries)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Error("cannot read the servers' disk positions, so only the servers' tables can show an old disk", "file", f.path, "error", err)
+	}
+	return f, nil
 }
 
-func (f *positionFile) GetPosition(serverID string) wire.DiskPosition {
+func (f *positionFile) GetEntry(serverID string) positions.Entry {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.positions[serverID]
+	return f.entries[serverID]
 }
 
-func (f *positionFile) SetPosition(serverID string, position wire.DiskPosition) {
+func (f *positionFile) SetEntry(serverID string, entry positions.Entry) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.positions[serverID] = position
+	f.entries[serverID] = entry
 }
 
 // saveUntilDone saves the positions after each interval in which they have changed, and when ctx ends.
 func (f *positionFile) saveUntilDone(ctx context.Context) {
-	var saved map[string]wire.DiskPosition
+	var saved map[string]positions.Entry
 	failureReports := rate.Sometimes{Interval: time.Minute}
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(ctx, positionSaveInterval)
 		f.mutex.Lock()
-		positions := maps.Clone(f.positions)
+		entries := maps.Clone(f.entries)
 		f.mutex.Unlock()
-		if maps.Equal(positions, saved) {
+		if maps.Equal(entries, saved) {
 			continue
 		}
-		if err := f.saveAndRecordResult(positions); err != nil {
+		if err := f.saveAndRecordResult(entries); err != nil {
 			failureReports.Do(func() { f.logger.Error("cannot save the servers' disk positions", "file", f.path, "error", err) })
 			continue
 		}
-		saved = positions
+		saved = entries
 	}
 }
 
-func (f *positionFile) saveAndRecordResult(positions map[string]wire.DiskPosition) error {
+func (f *positionFile) saveAndRecordResult(entries map[string]positions.Entry) error {
 	f.mutex.Lock()
 	f.saveStartedAt = time.Now()
 	f.mutex.Unlock()
-	err := f.savePositions(positions)
+	err := f.savePositions(entries)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.saveStartedAt = time.Time{}
@@ -113,8 +119,8 @@ func (f *positionFile) checkSaved(now time.Time) error {
 	return nil
 }
 
-func (f *positionFile) savePositions(positions map[string]wire.DiskPosition) error {
-	data, err := encodePositions(positions)
+func (f *positionFile) savePositions(entries map[string]positions.Entry) error {
+	data, err := encodePositions(entries)
 	if err != nil {
 		return err
 	}

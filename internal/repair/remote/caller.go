@@ -162,6 +162,9 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 	case wire.KindReportTerms, wire.KindAdvance, wire.KindSetFloor, wire.KindReinstate:
 		return validateTermsReply(request, reply)
 	}
+	if request.Kind == wire.KindExchangePositions && reply.Positions == nil {
+		return errors.New("reply has no table")
+	}
 	if request.Kind == wire.KindSketch && reply.Control.Sketch == nil {
 		return errors.New("reply has no sketch")
 	}

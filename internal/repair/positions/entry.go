@@ -1,0 +1,121 @@
+// Package positions keeps the latest known position of each server's disk, and shares it between
+// repair agents through the servers (docs/recovery.md, "Shared positions").
+package positions
+
+import (
+	"cmp"
+	"math"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Store keeps one agent's entries, also across its restarts. It must not block.
+type Store interface {
+	// GetEntry returns the zero Entry for an unknown server.
+	GetEntry(serverID string) Entry
+	SetEntry(serverID string, entry Entry)
+}
+
+// Entry is what is known about one server's disk. Its size does not depend on what the server reports.
+type Entry struct {
+	// DiskPosition is the last one that could be compared.
+	wire.DiskPosition
+	// Unreadable, unless zero, is a later position, at which read errors hid the end of the log with which the server started.
+	Unreadable wire.DiskPosition
+	// DirectoryNumber rises whenever another directory of the server has served. It may wrap around.
+	DirectoryNumber uint64
+	// Previous is the last position of the directory that the current one has replaced, or zero.
+	Previous wire.LogPosition
+}
+
+// GetLatest returns the last position, whether or not it could be compared.
+func (e Entry) GetLatest() wire.DiskPosition { return cmp.Or(e.Unreadable, e.DiskPosition) }
+
+// IsZero reports whether e has no position.
+func (e Entry) IsZero() bool { return e.GetLatest().OpeningID == 0 }
+
+// IsOtherDirectory reports whether both e and reported name a directory, and these differ.
+func (e Entry) IsOtherDirectory(reported wire.DiskPosition) bool {
+	return !e.IsZero() && reported.OpeningID != 0 && reported.Current.DirectoryID != e.GetLatest().Current.DirectoryID
+}
+
+// IsAheadOf reports whether the directory of e has been opened with a shorter log.
+func (e Entry) IsAheadOf(reported wire.DiskPosition) bool {
+	latest := e.GetLatest()
+	wasBehind := reported.BeforeRepair != latest.BeforeRepair && reported.BeforeRepair.IsBehind(e.Current)
+	return wasBehind || (reported.OpeningID != latest.OpeningID && reported.AtOpening.IsBehind(latest.Current))
+}
+
+// HasFallenTo reports whether the opening of e has a shorter log in reported.
+func (e Entry) HasFallenTo(reported wire.DiskPosition) bool {
+	latest := e.GetLatest()
+	return reported.OpeningID == latest.OpeningID && reported.Current.IsBehind(latest.Current)
+}
+
+// Advance returns the entry that follows e once reported is accepted.
+func (e Entry) Advance(reported wire.DiskPosition) Entry {
+	if e.IsOtherDirectory(reported) {
+		e.DirectoryNumber++
+		e.Previous = e.GetLatest().Current
+	}
+	isEndUnknown := reported.AtOpening.Length == wire.UnknownLength || reported.BeforeRepair.Length == wire.UnknownLength
+	if isEndUnknown && reported.HasUnreadableData {
+		e.Unreadable = reported
+	} else {
+		e.DiskPosition = reported
+		e.Unreadable = wire.DiskPosition{}
+	}
+	return e
+}
+
+// Merge returns an entry that shows every old disk which preferred or other shows, unless the other
+// has a later directory. If neither is the later one, the result has the position of preferred.
+func Merge(preferred, other Entry) Entry {
+	numberDifference := int64(preferred.DirectoryNumber - other.DirectoryNumber)
+	switch {
+	case other.IsZero():
+		return preferred
+	case preferred.IsZero() || numberDifference < 0:
+		return other
+	case numberDifference > 0:
+		return preferred
+	}
+	merged := preferred
+	isPreferredLater, isOtherLater := preferred.isLaterThan(other), other.isLaterThan(preferred)
+	switch {
+	case preferred.IsOtherDirectory(other.GetLatest()) || (isPreferredLater && isOtherLater):
+		return newForkedEntry(preferred, other)
+	case isOtherLater:
+		merged = other
+	}
+	merged.Previous = mergePrevious(preferred.Previous, other.Previous)
+	return merged
+}
+
+func (e Entry) isLaterThan(other Entry) bool {
+	return e.IsAheadOf(other.GetLatest()) || e.HasFallenTo(other.GetLatest())
+}
+
+// newForkedEntry merges two entries of which neither continues the other, so that each copy may lack the other's writes.
+// It is ahead of every disk, until one serves under a new directory ID.
+func newForkedEntry(a, b Entry) Entry {
+	end := wire.LogPosition{
+		DirectoryID: max(a.GetLatest().Current.DirectoryID, b.GetLatest().Current.DirectoryID),
+		Generation:  math.MaxUint64, Segment: math.MaxUint32, Length: math.MaxUint32,
+	}
+	position := wire.DiskPosition{OpeningID: math.MaxUint64, AtOpening: end, Current: end}
+	return Entry{DiskPosition: position, DirectoryNumber: a.DirectoryNumber}
+}
+
+func mergePrevious(a, b wire.LogPosition) wire.LogPosition {
+	if a.DirectoryID != b.DirectoryID {
+		return wire.LogPosition{}
+	}
+	if a == b || (b.IsBehind(a) && !a.IsBehind(b)) {
+		return a
+	}
+	if !b.IsBehind(a) {
+		return b
+	}
+	return wire.LogPosition{}
+}

@@ -1,0 +1,93 @@
+package positions
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func newPosition(directoryID, openingID uint64, lengthAtOpening, length uint32) wire.DiskPosition {
+	return wire.DiskPosition{
+		OpeningID: openingID,
+		AtOpening: wire.LogPosition{DirectoryID: directoryID, Length: lengthAtOpening},
+		Current:   wire.LogPosition{DirectoryID: directoryID, Length: length},
+	}
+}
+
+func TestMergeKeepsTheLaterEntry(t *testing.T) {
+	earlier := Entry{DiskPosition: newPosition(1, 1, 0, 5), DirectoryNumber: math.MaxUint64}
+	for name, reported := range map[string]wire.DiskPosition{
+		"the same opening":  newPosition(1, 1, 0, 6),
+		"a later opening":   newPosition(1, 2, 5, 5),
+		"another directory": newPosition(2, 2, 0, 1),
+	} {
+		later := earlier.Advance(reported)
+		for _, merged := range []Entry{Merge(earlier, later), Merge(later, earlier), Merge(Entry{}, later), Merge(later, Entry{})} {
+			if merged != later {
+				t.Errorf("%s: the merged entry is %+v, expected %+v", name, merged, later)
+			}
+		}
+	}
+}
+
+func TestMergeOfForkedEntriesAcceptsNeitherDisk(t *testing.T) {
+	saved := Entry{DiskPosition: newPosition(1, 1, 0, 5)}
+	for name, forked := range map[string]Entry{
+		"an old disk that has grown":          {DiskPosition: newPosition(1, 2, 3, 9)},
+		"another directory with equal number": {DiskPosition: newPosition(2, 2, 0, 9)},
+	} {
+		merged := Merge(saved, forked)
+		if Merge(forked, saved) != merged || Merge(saved, merged) != merged || Merge(forked, merged) != merged {
+			t.Errorf("%s: the merge depends on the order", name)
+		}
+		for _, entry := range []Entry{saved, forked} {
+			restarted := newPosition(entry.Current.DirectoryID, 3, entry.Current.Length, entry.Current.Length)
+			if !merged.IsAheadOf(restarted) && !merged.IsOtherDirectory(restarted) {
+				t.Errorf("%s: %+v accepts %+v", name, merged, restarted)
+			}
+		}
+		if next := merged.Advance(newPosition(3, 3, 0, 1)); Merge(merged, next) != next {
+			t.Errorf("%s: a new directory does not end the fork", name)
+		}
+	}
+}
+
+// recordingSigner accepts only the last statement that it has signed.
+type recordingSigner struct{ statement []byte }
+
+func (s *recordingSigner) Sign(statement []byte) (certificate, signature []byte) {
+	s.statement = statement
+	return []byte{0xce}, []byte{0x51}
+}
+
+func (s *recordingSigner) Verify(statement, _, _ []byte) error {
+	if !bytes.Equal(statement, s.statement) {
+		return errors.New("the signature does not match the statement")
+	}
+	return nil
+}
+
+func TestSignedTableKeepsItsFormatAndCoversItsStamp(t *testing.T) {
+	const stored = "010000840000000000000009027331000000000000000500000000000000060000000000000007000000080000000000000000" +
+		"0000000201000000000000000100000000000000000000000000000003000000000000000100000000000000000000000000000004" +
+		"00000000000000000000000000000000000000000000000000000000000000000001ce000151"
+	entry := Entry{DiskPosition: newPosition(1, 2, 3, 4), DirectoryNumber: 5, Previous: wire.LogPosition{DirectoryID: 6, Generation: 7, Segment: 8}}
+	entry.HasUnreadableData = true
+	expected, signer := table{epoch: 9, entries: []serverEntry{{"s1", entry}}}, &recordingSigner{}
+	signed := signTable(signer, wire.TableStamp{WriterID: 10, Sequence: 11}, expected)
+	if actual := hex.EncodeToString(signed.Signed); actual != stored {
+		t.Errorf("the table is %s, expected %s", actual, stored)
+	}
+	if actual, err := verifyTable(signer, signed); err != nil || actual.epoch != expected.epoch || !slices.Equal(actual.entries, expected.entries) {
+		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
+	}
+	signed.Stamp.Sequence++
+	if _, err := verifyTable(signer, signed); err == nil {
+		t.Error("a table with another stamp is valid")
+	}
+}
