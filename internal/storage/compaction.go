@@ -102,7 +102,7 @@ func (l *Log) rotateHead() error {
 	if err := l.head.verifyLink(); err != nil {
 		return err
 	}
-	next, nextIndexFile, err := l.addSegment()
+	next, nextIndexFile, err := l.addSegment(false)
 	if err != nil {
 		return err
 	}

@@ -69,7 +69,10 @@ func (l *Log) Replay(apply func(Entry)) (damage Damage, err error) {
 	r := l.recovery
 	var buffer []byte
 	var tornErr error
-	for _, listed := range r.segments {
+	for index, listed := range r.segments {
+		if index > 0 && listed.number != r.segments[index-1].number+1 {
+			tornErr = nil // See hasUnreadEnd.
+		}
 		contents, err := l.replaySegment(listed, &buffer, apply)
 		if err != nil {
 			return damage, err
@@ -221,17 +224,26 @@ func (l *Log) HasDamagedEnd() bool {
 	return slices.ContainsFunc(l.recovery.scans, func(s scannedSegment) bool { return !s.wasSealed && s.contents.isDamaged() })
 }
 
+// hasUnreadEnd reports whether read errors may hide a torn batch at the end of the log, or of the segment that a rotation was sealing.
+// The next segment then skips a number, which tells a later Replay that its batches do not prove that this one was synced.
+func (l *Log) hasUnreadEnd() bool {
+	segments := *l.segments.Load()
+	return slices.ContainsFunc(segments, func(s *segment) bool {
+		return s.lengthWithTail == unknownLength && s.number+1 >= segments[len(segments)-1].number
+	})
+}
+
 // startHead continues the last segment if it is intact, or else adds one, and saves the manifest if it has changed.
 func (l *Log) startHead(metadata []byte) (err error) {
 	r, segments := l.recovery, *l.segments.Load()
-	isIntact := r.loss == nil && !l.HasDamagedEnd()
+	isIntact := r.loss == nil && !l.HasDamagedEnd() && !l.hasUnreadEnd()
 	isUnchanged := bytes.Equal(metadata, l.manifest.metadata) && l.findChangedManifest() == ""
 	l.manifest.metadata = metadata
 	if l.manifest.formatVersion != formatVersion {
 		l.manifest.directoryID, isIntact = l.options.NewDirectoryID, false
 	}
 	if !isIntact {
-		l.head, l.indexFile, err = l.addSegment()
+		l.head, l.indexFile, err = l.addSegment(l.hasUnreadEnd())
 		return err
 	}
 	l.head = segments[len(segments)-1]
@@ -274,7 +286,7 @@ func (l *Log) removeUnlistedFiles() {
 
 // addSegment creates a segment and its index file, and lists it in the manifest. The segment
 // starts with an empty batch, so that an empty or zeroed file is not valid. The caller holds manifestMutex.
-func (l *Log) addSegment() (s *segment, indexFile File, err error) {
+func (l *Log) addSegment(skipsNumber bool) (s *segment, indexFile File, err error) {
 	segments := *l.segments.Load()
 	s = &segment{number: 1}
 	if len(segments) > 0 {
@@ -283,6 +295,9 @@ func (l *Log) addSegment() (s *segment, indexFile File, err error) {
 	// A missing last segment is listed but not open. A new file of that name would hide its loss after a crash.
 	if listed := l.manifest.segments; len(listed) > 0 {
 		s.number = max(s.number, listed[len(listed)-1].number+1)
+	}
+	if skipsNumber {
+		s.number++
 	}
 	batch := finishBatch(make([]byte, batchHeaderBytes), s.number, 0)
 	index := appendBatchToIndex(nil, batch, 0)

@@ -129,7 +129,10 @@ func (r *Replica) retryUnreadableValue() (found bool) {
 	defer r.controlMutex.Unlock()
 	index := slices.Index(r.discards.provisional, discard)
 	switch {
-	case index < 0 || errors.Is(err, storage.ErrUnreadable) || r.isReplaced(&discard):
+	case index < 0:
+	case r.isReplaced(&discard):
+		r.completeRepairedPartitions()
+	case errors.Is(err, storage.ErrUnreadable):
 	case err == nil:
 		_ = r.recordFailure(storage.ErrReadableAgain)
 	default:
@@ -143,6 +146,23 @@ func (r *Replica) retryUnreadableValue() (found bool) {
 		}
 	}
 	return true
+}
+
+// completeRepairedPartitions ends the read errors of each partition that has another copy of every unreadable version.
+// The caller holds controlMutex.
+func (r *Replica) completeRepairedPartitions() {
+	hasCompleted := false
+	for _, index := range *r.members.Load() {
+		if p := &r.partitions[index]; p.lifecycle.Phase == lifecycle.Unreadable && !r.hasReadErrors(index) {
+			p.mutex.Lock()
+			p.applyEvent(lifecycle.ReadsResumed)
+			p.mutex.Unlock()
+			hasCompleted = true
+		}
+	}
+	if hasCompleted {
+		_ = r.saveActivation() // Maintain returns the failure.
+	}
 }
 
 func (r *Replica) selectUnreadableValue() (provisionalDiscard, bool) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -310,5 +311,77 @@ func TestUnreadableVersionDoesNotReturnOnceItsRecordIsDecided(t *testing.T) {
 		f.reopen()
 		f.requireRecord(later.record, later)
 		f.requireAllStates(wire.StateRecovering)
+	}
+}
+
+// 0.6 repair-4: the partition stayed incomplete, although it lacked nothing.
+func TestPartitionIsCompleteOnceItsUnreadableVersionsAreReplaced(t *testing.T) {
+	h := newDiskHistory(t)
+	first, second := h.writes[5], h.writes[5+testPartitionCount]
+	partition := h.Map().GetPartition(first.record)
+	h.failReads(".segment")
+	for _, w := range []write{first, second} {
+		h.send(pki.RoleRepair, wire.Request{Kind: wire.KindRead, Record: w.record, ValueChoice: wire.ValueCommitted})
+	}
+	for _, step := range []struct {
+		replaced write
+		expected wire.State
+	}{{first, wire.StateIncomplete}, {second, wire.StateRecovering}} {
+		w := step.replaced
+		h.send(pki.RoleRepair, wire.Request{Kind: wire.KindInstall, Record: w.record, Version: w.version, Value: w.value})
+		requireNoError(t, h.Sync(h.now))
+		h.retryUnreadableValue()
+		requireEqual(t, "state", h.getStates()[partition], step.expected)
+	}
+	h.getFS().SetFault(nil)
+	requireEqual(t, "lost write count", h.openCopy(func(*memfs.FS) {}).requireNoSilentLoss("the replacement", h.writes), 0)
+}
+
+// 0.6 repair-7: the entries of the opening with read errors seemed to prove that the torn batch was synced.
+func TestTornWriteBehindReadErrorsIsNoLoss(t *testing.T) {
+	for _, isRotating := range []bool{false, true} {
+		t.Run(fmt.Sprint("during a rotation: ", isRotating), func(t *testing.T) {
+			options := newOptions(t)
+			options.SegmentBytes = 4096
+			f := startFixture(t, options)
+			acknowledged, later := newWrite(0, 1), newWrite(1, 1)
+			f.storeAndCommit(acknowledged)
+			if isRotating {
+				f.storeAndCommit(newWriteWithValue(2, 1, bytes.Repeat([]byte{1}, options.SegmentBytes)))
+			}
+			requireNoError(t, f.Sync(f.now))
+			crashed := f.getFS().Clone()
+			if isRotating { // The manifest lists the next segment, and the first is not sealed yet.
+				disk, isListed := f.getFS(), false
+				disk.SetFault(func(operation memfs.Operation, name string) error {
+					if isListed = isListed || operation == memfs.OperationRename; isListed && operation == memfs.OperationTruncate {
+						return syscall.EIO
+					}
+					return nil
+				})
+				requireEqual(t, "the rotation fails", f.Maintain(f.now) != nil, true)
+				disk.SetFault(nil)
+				crashed = disk.Clone()
+			}
+			const head = "000000000001.segment"
+			crashed.Kill()
+			end := len(bytes.TrimRight(crashed.GetContents(head), "\x00"))
+			file, err := crashed.Open(head)
+			requireNoError(t, err)
+			_, err = file.WriteAt([]byte{0, 0, 0, 0, 1}, int64(end))
+			requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+
+			options.FS = crashed
+			(&fixture{options: options}).failReads(head)
+			f = openFixture(t, options)
+			f.send(pki.RoleRepair, wire.Request{Kind: wire.KindInstall, Record: later.record, Version: later.version, Value: later.value})
+			requireNoError(t, f.Sync(f.now))
+			crashed.SetFault(nil)
+			for range 2 {
+				f.reopenAfterFailure()
+				f.requireAllStates(wire.StateRecovering)
+				f.requireRecord(acknowledged.record, acknowledged)
+			}
+		})
 	}
 }

@@ -59,7 +59,7 @@ const (
 	Opened Event = iota
 	// ReadFailed is a read error, which may end.
 	ReadFailed
-	// ReadsResumed is an opening that can read the log's tails again.
+	// ReadsResumed is an opening that can read the log's tails again, or the replacement of the last unreadable version.
 	ReadsResumed
 	// DataLost is a loss that only a catch-up or a recovery repairs.
 	DataLost
