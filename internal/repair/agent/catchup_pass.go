@@ -221,7 +221,7 @@ func (p *catchUpPass) catchUpPage(pager *scan.Pager, page *verdict.Comparison, u
 		timeout := p.getReadTimeout(page, found.Record, len(unresolved.undecided))
 		err := p.catchUpRecord(pager, page.MayActiveSourcesDecide(found, pager.Rule) && timeout <= remote.ValueTimeout, found, timeout)
 		switch {
-		case errors.Is(err, scan.ErrUndecided) && len(unresolved.undecided) < maxUndecidedCount:
+		case (errors.Is(err, scan.ErrUndecided) || p.isRefusedByFullDisk(page, err)) && len(unresolved.undecided) < maxUndecidedCount:
 			unresolved.undecided = append(unresolved.undecided, found.Record)
 			p.recordFailure(fmt.Errorf("record %s: %w", found.Record, err))
 			return nil
@@ -233,7 +233,19 @@ func (p *catchUpPass) catchUpPage(pager *scan.Pager, page *verdict.Comparison, u
 		}
 		return err
 	}
-	return p.CopyDifferences(pager, decidable, steps)
+	err := p.CopyDifferences(pager, decidable, steps)
+	if p.isRefusedByFullDisk(page, err) { // A batch does not say which of its copies the target has taken.
+		return task.RunEach(p.CopySlots, decidable, steps.CopyByVote)
+	}
+	return err
+}
+
+// isRefusedByFullDisk reports whether err may be a copy for which the target has no space. It can then still serve
+// the partition's other records. That does not apply to an incomplete partition, whose activation needs space.
+func (p *catchUpPass) isRefusedByFullDisk(page *verdict.Comparison, err error) bool {
+	status := p.catchUp.agent.getWatch(p.Target.ID).status
+	isFull := status != nil && status.DiskFull && !status.StorageFailed
+	return isFull && page.TargetState != wire.StateIncomplete && errors.Is(err, scan.ErrTargetFailed)
 }
 
 // getReadTimeout is short while the whole partition waits for the read, because each record that cannot be decided
