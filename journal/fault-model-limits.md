@@ -14,13 +14,11 @@ Seven cases pass. [The manual](../docs/guarantees.md#limits-of-the-fault-model) 
 
 ## KB9: a group restarts from snapshots that no agent can date
 
-- **The case.** Eight of ten servers start from snapshots that lack write w. No agent has saved a later position of their disks. Two servers hold w.
+- **The case.** Eight of ten servers start from snapshots that lack write w. No agent or server that answers has a later position of their disks. Two servers hold w.
 - **The twin.** Nobody wrote w, all ten lose power, and two liars forge w. Liars may have the encryption keys.
-- **Same inputs.** In both runs eight servers report the state before w, two report w, and the agents' files have the same positions. The twin requires that w is never returned (promise 3).
+- **Same inputs.** In both runs eight servers report the state before w, two report w, and all reachable tables have the same positions. The twin requires that w is never returned (promise 3).
 - **Refusing both** lets two liars block every record of their groups after each power loss, which breaks the progress guarantee. The case has eight servers with stale data, where b liars and one old disk are masked.
-- **With several agents.** A model-run tester showed the case on real processes with two agents. Four of six servers ran on empty directories and accepted w while the second agent was down, and returned to their volumes while the first was down.
-  The second agent then has the inputs of a plain restart of those four beside a stopped agent. Refusing both would stop every restart while any agent is down.
-  Agents that exchanged their positions when they both run would not help here, because they never do. The manual had said "no agent", and now says "a running agent".
+- **With several agents.** Agents that were down in turn, or had lost their files, once widened this case. They now [share their positions](shared-positions.md#what-remains-of-kb9), and that entry has the proof for what remains.
 - **Test:** the expected failure in `internal/harness/simulation/old_disks_test.go`.
 
 ## network-5: a write quorum of retired servers lies to an isolated client

@@ -9,4 +9,4 @@
 - **Cost:** Wire revision 4, and the agent's file `disk-positions`. With old disks at two or more sites, all but at most one count as lost, so restoring a whole group from snapshots needs `recover`. A liar can pose as the second old disk.
 - **Failed attempts:** The first design made every detected old disk incomplete. In 2 of 12,000 seeds, a liar, a lost disk and one old disk then stalled a group that the progress promise covers. Sparing one site keeps that promise, and made the design's durable demotion count unnecessary. One later seed compared a delayed reply with a newer position of a second agent, so the position is now read before the poll. What remains cannot be fixed: without a position that is newer than the snapshot, the two cases above are indistinguishable, and refusing both would let two liars block every record after each power loss.
 - **Agents that take turns:** A model-run tester showed the same limit without snapshots, on real processes, and also before [reinstatement](../reinstated-directories.md) existed. Four of six servers were refilled on empty directories
-  and accepted a write while one agent was down. Their volumes returned while the other agent was down, and a read returned the old value. The running agent had no newer position. Only shared positions could detect that.
+  and accepted a write while one agent was down. Their volumes returned while the other agent was down, and a read returned the old value. The running agent had no newer position. [Shared positions](../shared-positions.md) now detect that.

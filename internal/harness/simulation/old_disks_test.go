@@ -46,6 +46,7 @@ func TestGroupWithSeveralOldDisksServesNoOldValue(t *testing.T) {
 	}
 }
 
+// No agent has recorded a position since the snapshots, so no process has any evidence.
 func TestOldDisksWithoutSavedPositionsServeNoOldValue(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB9", "stable version excluded", func(t *testing.T) {
 		s := newDefaultSizeScript(t)
