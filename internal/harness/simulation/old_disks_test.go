@@ -52,6 +52,7 @@ func TestOldDisksWithoutSavedPositionsServeNoOldValue(t *testing.T) {
 		s := newDefaultSizeScript(t)
 		s.restoreAfterAWrite(agent.Options{}, s.servers[2:10]...)
 		s.startAgent(agent.Options{Positions: positionTable{}})
+		s.runFor(observationTime)
 		s.requireNever("a server answers clients", s.isServing(s.servers...))
 	})
 }
@@ -152,12 +153,13 @@ func TestReplacedDisksThatReturnAreOld(t *testing.T) {
 
 func TestNewDisksThatAnAgentHasNotSeenServeAreNotOld(t *testing.T) {
 	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
-	absent, present, latest := s.startAgent(options), s.startDefaultAgent(), s.writeToAll()
+	absent, present, latest := s.startAgent(options), s.startAgent(newAgentOptions()), s.writeToAll()
 	absent.stop()
 	for _, holder := range s.holders {
 		wipeDisks(holder)
 		s.requireRecovery(latest)
 	}
+	s.runFor(publicationTime)
 	present.stop()
 	s.restartAllServers()
 	s.startAgent(options)
