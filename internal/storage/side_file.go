@@ -14,11 +14,16 @@ func (l *Log) ReadSideFile(name string) ([]byte, error) {
 }
 
 // SaveSideFile replaces the file atomically and durably. An error fails the log only if the directory could not be synced.
-func (l *Log) SaveSideFile(name string, data []byte) (isSaved bool, failure error) {
+func (l *Log) SaveSideFile(name string, data []byte) error {
 	file, err := createFile(l.fileSystem, name+temporarySuffix, data)
-	if err != nil || file.Close() != nil || l.fileSystem.Rename(name+temporarySuffix, name) != nil {
-		return false, nil
+	if err != nil {
+		return err
 	}
-	err = l.recordFailure(l.fileSystem.SyncDirectory())
-	return err == nil, err
+	if err := file.Close(); err != nil {
+		return err
+	}
+	if err := l.fileSystem.Rename(name+temporarySuffix, name); err != nil {
+		return err
+	}
+	return l.recordFailure(l.fileSystem.SyncDirectory())
 }

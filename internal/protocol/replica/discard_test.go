@@ -353,7 +353,7 @@ func TestTornWriteBehindReadErrorsIsNoLoss(t *testing.T) {
 			crashed := f.getFS().Clone()
 			if isRotating { // The manifest lists the next segment, and the first is not sealed yet.
 				disk, isListed := f.getFS(), false
-				disk.SetFault(func(operation memfs.Operation, name string) error {
+				disk.SetFault(func(operation memfs.Operation, _ string) error {
 					if isListed = isListed || operation == memfs.OperationRename; isListed && operation == memfs.OperationTruncate {
 						return syscall.EIO
 					}

@@ -73,9 +73,7 @@ func (r *Replica) Maintain(now time.Duration) error {
 		return err
 	}
 	m.observedSyncCount = r.syncCount.Load()
-	if err := r.savePositionTable(now); err != nil {
-		return err
-	}
+	r.savePositionTable(now)
 	r.scrubStep(now)
 	if cap(m.valueBuffer) > maxCompactionStepBytes {
 		m.valueBuffer = nil

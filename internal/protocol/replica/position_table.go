@@ -79,11 +79,12 @@ func (r *Replica) HasUnsavedPositions() bool {
 	return r.positionTable.table.Stamp != r.positionTable.savedStamp
 }
 
-// savePositionTable leaves the table in memory while the disk is full. The caller holds maintenanceMutex, which guards nextSaveAt.
-func (r *Replica) savePositionTable(now time.Duration) error {
+// savePositionTable leaves the table in memory while the disk is full or fails, and tries again later.
+// The caller holds maintenanceMutex, which guards nextSaveAt.
+func (r *Replica) savePositionTable(now time.Duration) {
 	stored := &r.positionTable
 	if now < stored.nextSaveAt || !r.HasUnsavedPositions() || r.IsDiskFull() {
-		return nil
+		return
 	}
 	stored.nextSaveAt = now + positionTableSaveInterval
 	stored.mutex.Lock()
@@ -91,11 +92,9 @@ func (r *Replica) savePositionTable(now time.Duration) error {
 	stored.mutex.Unlock()
 	data := binary.BigEndian.AppendUint64([]byte{positionTableFormatVersion}, table.Stamp.WriterID)
 	data = binary.BigEndian.AppendUint64(data, table.Stamp.Sequence)
-	isSaved, err := r.log.SaveSideFile(positionTableFileName, append(data, table.Signed...))
-	if isSaved {
+	if r.log.SaveSideFile(positionTableFileName, append(data, table.Signed...)) == nil {
 		stored.mutex.Lock()
 		stored.savedStamp = table.Stamp
 		stored.mutex.Unlock()
 	}
-	return r.recordFailure(err)
 }
