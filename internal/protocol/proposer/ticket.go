@@ -19,6 +19,8 @@ const (
 	minRenewalTime = 2 * time.Second
 	// maxRenewalTime leaves the writers behind a call that hangs half of the default timeout.
 	maxRenewalTime = 5 * time.Second
+	// minExtendingDeclineCount declined turns extend the renewals of each round.
+	minExtendingDeclineCount = 3
 	// maxTransferTimePerByte is what a value needs for its copies to 16 members over a link of 2 Mbit/s.
 	maxTransferTimePerByte = 16 * 4 * time.Microsecond
 )
@@ -148,7 +150,14 @@ func (c *call) beginTurn() {
 }
 
 // renewDuringRound allows no time for lost messages, so that one client with a bad link delays the others only briefly.
-func (c *call) renewDuringRound() { c.renewTicket(c.ticket.computeLease()) }
+// Repeated declines suggest that the ticket expires while the round waits for a slot of the client, so it then allows for that wait.
+func (c *call) renewDuringRound() {
+	duration := c.ticket.computeLease()
+	if c.contention.declinedTurnCount >= minExtendingDeclineCount {
+		duration = max(duration, min(2*c.contention.attemptDuration, maxRenewalTime))
+	}
+	c.renewTicket(duration)
+}
 
 // runChange calls change, which may be the application's and may be slow.
 func (c *call) runChange(change Change, base register.ReadResult, slot wire.Version) (Effect, error) {
