@@ -19,6 +19,9 @@ const (
 // maxUnvouchedRoundCount bounds a Prepare's paging rounds with at most b members, between two retries.
 const maxUnvouchedRoundCount = 128
 
+// maxCollectionRequestCount bounds the requests of collectPages to one member, however far the bound falls meanwhile.
+const maxCollectionRequestCount = 1024
+
 // pagingRound is a read's latest request for further pages.
 type pagingRound struct {
 	hasStarted bool
@@ -30,6 +33,8 @@ type pagingRound struct {
 	advanced quorum.Set
 	// unvouchedCount counts the rounds since that call that have asked at most b members.
 	unvouchedCount int
+	// collectionCounts has, by member, the number of requests of collectPages. It is nil before the first.
+	collectionCounts map[int]int
 }
 
 // takeProgress reports whether paging has moved the bound since the last call. A retry would then only add load.
@@ -72,7 +77,11 @@ func (r *Read) requestPages() {
 // collectPages requests whole pending lists, so that findRecoveringBound sees the versions that are vouched.
 func (r *Read) collectPages() {
 	for member, pageCount := range r.iterateTruncatedMembers {
-		if pageCount < maxCollectedPageCount {
+		if r.paging.collectionCounts == nil {
+			r.paging.collectionCounts = map[int]int{}
+		}
+		if pageCount < maxCollectedPageCount && r.paging.collectionCounts[member] < maxCollectionRequestCount {
+			r.paging.collectionCounts[member]++
 			r.requestNextPage(member)
 		}
 	}

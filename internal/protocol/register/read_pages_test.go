@@ -148,24 +148,41 @@ func makeEndlessPage(cursor, committed wire.Version, offset uint64) wire.Reply {
 	return reply
 }
 
-// 0.6 ballots-1 and core-8. Members 0 and 1 lie, and only four correct members have promised the ballot.
+// makeSplitPromise answers m in a group whose members 0 and 1 lie, and of which only four others promise the ballot.
+func makeSplitPromise(m message, base wire.Version) wire.Reply {
+	switch {
+	case m.member < 2:
+		return attachPromise(makeEndlessPage(m.Cursor, base, uint64(m.member)), makeBallot(3, ownNonce))
+	case m.member < 6:
+		return makePromise(3, base)
+	}
+	return makePromise(2, base)
+}
+
+// 0.6 ballots-1 and core-8
 func TestEndlessPagesDoNotProlongAPrepare(t *testing.T) {
 	f, prepare := startPrepare(t, PrepareOptions{})
 	base := makeEdit(1, 1)
 	for range 100 {
 		for _, m := range slices.Clone(f.unanswered) {
-			reply := makePromise(3, base)
-			switch {
-			case m.member < 2:
-				reply = attachPromise(makeEndlessPage(m.Cursor, base, uint64(m.member)), reply.Promise)
-			case m.member >= 6:
-				reply = makePromise(2, base)
-			}
-			f.answer(m.Kind, reply, m.member)
+			f.answer(m.Kind, makeSplitPromise(m, base), m.member)
 		}
 		f.tick()
 	}
 	if f.checkDone(true); prepare.Result().IsPromised {
 		t.Errorf("result is %+v, expected a failed attempt", prepare.Result())
 	}
+}
+
+// With recovering sources, a Prepare collects pages until the hedge delay.
+func TestEndlessPagesDoNotProlongACollection(t *testing.T) {
+	prepare, base := NewPrepare(wire.RecordID{}, PrepareOptions{Minimum: makeBallot(0, ownNonce)}), makeEdit(1, 1)
+	prepare.requireBase(base, &CatchUp{RecoveringSources: true})
+	f := startFixture(t, prepare, 9, 3)
+	for range 4096 {
+		for _, m := range slices.Clone(f.unanswered) {
+			f.answer(m.Kind, makeSplitPromise(m, base), m.member)
+		}
+	}
+	f.checkUnanswered(wire.KindPrepare)
 }
