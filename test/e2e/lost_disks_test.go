@@ -60,6 +60,7 @@ func TestRecoveredPartitionsAwaitTheRestore(t *testing.T) {
 
 	c.recoverFromCopies(copies)
 	c.requireSuspended("lost")
+	c.requireNoAbsence("lost")
 	var shown []recovery.Settlement
 	requireNoError(t, json.Unmarshal([]byte(c.cli.requireExit(1, "settle", "--json", "--key", "disputed").stdout), &shown))
 	c.cli.requireExit(0, "settle", "--key", "disputed", "--choose", shown[0].Candidates[0].ID)
@@ -247,4 +248,12 @@ func TestSilentServerHidesNoLaterBackup(t *testing.T) {
 	if !strings.Contains(message, "a later backup") || !strings.Contains(message, "no answer from") {
 		t.Errorf("restore printed %q, expected the later backup and the silent server", message)
 	}
+}
+
+// requireNoAbsence requires that the administrator's commands do not call a suspended record absent (s1ops-9).
+func (c editedCluster) requireNoAbsence(key string) {
+	c.t.Helper()
+	admin := commandLine{c.t, c.AdminConfigPath()}
+	requireSubstrings(c.t, admin.requireExit(4, "inspect", key).stderr, "restore")
+	requireSubstrings(c.t, admin.requireExit(0, "settle", "--key", key).stdout, "awaits a restore")
 }

@@ -97,3 +97,21 @@ func TestRestoreKeepsAWriteInTheBackupsSlotAfterTheSuspension(t *testing.T) {
 		c.CheckText("acknowledged")
 	}
 }
+
+// A failed blind write has a higher ETag than the edits that have excluded it (s1ops-11).
+func TestRestoreTakesNoBlindWriteFromBeforeTheBackupForALaterOne(t *testing.T) {
+	for day, expectedErr := range map[int]error{1: ErrUnknownHistory, 3: nil} {
+		c := newNamedCluster(t, "own")
+		c.PutText("original")
+		survivor := c.Memory.Records[formatKey(0)]
+		c.PutTextConditionally("acknowledged")
+		latest := c.beginBackupAt(getDay(2), 1).Finish()
+		survivor.Value = []byte("blind")
+		survivor.Version.Counter++
+		survivor.Version.UnixNano = getDay(day).UnixNano()
+		c.SetRecovery(survivor, true)
+		if _, err := c.Restore(t.Context(), latest, RestoreOptions{}); !errors.Is(err, expectedErr) {
+			t.Errorf("with a write of day %d, error = %v, expected %v", day, err, expectedErr)
+		}
+	}
+}

@@ -86,8 +86,11 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 	case err != nil:
 	case result.needsWrite && !r.isDryRun:
 		r.applyOverwrite(&restored, overwrite)
-		if !result.isOlderCopy { // only import may remove a mark
-			restored.AddIncompleteMarks(provenance.Decode(current.Plaintext))
+		// Only import may remove a mark.
+		hasOwnMarks := !result.isOlderCopy && restored.AddIncompleteMarks(provenance.Decode(current.Plaintext))
+		if hasOwnMarks && !r.isOwnBackup() { // That cluster's later backups lack the mark, so the list must not count as their copy.
+			restored.BackupTime = 0
+			restored.BackupPosition = provenance.BackupPosition{}
 		}
 		write := bulk.RestoredWrite{Record: record.Plaintext, IsReplaced: result.IsReplaced, IsOutdated: result.isOutdated}
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
@@ -172,7 +175,7 @@ func (r *recordRestorer) compareRecords(current records.Record, record bulk.Reco
 		if stored.CompareBackups(restored) < 0 && !r.hasReplacedRecord(current, stored, record) {
 			reason, isOutdated = "restored", true
 		}
-	case r.mayHaveDiverged():
+	case r.mayHaveDiverged(), r.mayBeFailedWrite(current, record):
 		reason = ReasonUnknownHistory
 	case r.isOwnBackup() && !r.precedesRecord(current.Version, record):
 		// The cluster has replaced the backup's value.

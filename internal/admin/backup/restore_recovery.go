@@ -53,15 +53,31 @@ func (r *recordRestorer) hasReplacedRecord(current records.Record, stored proven
 
 // isStale reports whether a recovery has returned the record to a value from before the backup's, or has published a losing proposal.
 func (r *recordRestorer) isStale(current records.Record, record bulk.Record) bool {
+	if !r.isSuspendedSinceBackup(record.Key) {
+		return false
+	}
+	source := provenance.GetSourceVersion(current.Plaintext, current.Version)
+	// A slot has one winner, which the export has read. The survivors may hold only the proposal of a loser.
+	hasLostSlot := bulk.GetSlot(source) == record.Slot && !hasSameValue(current, record)
+	return hasLostSlot || r.precedesRecord(source, record)
+}
+
+// isSuspendedSinceBackup reports whether key has a survivor of a recovery, whose version is comparable with the backup's.
+func (r *recordRestorer) isSuspendedSinceBackup(key string) bool {
 	if !r.isOwnBackup() || r.Store == nil {
 		return false
 	}
 	clusterMap := r.Store.Map()
-	isSuspended := clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(r.Keyring.GetRecordID(record.Key)))
+	isSuspended := clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(r.Keyring.GetRecordID(key)))
+	return isSuspended && hasComparableVersions(r.header, clusterMap)
+}
+
+// mayBeFailedWrite reports whether a survivor above the backup's value is a blind write from before the backup.
+// The export would have read it if it had succeeded, unless its clock was slow. Only ballots could tell, and neither value has one.
+func (r *recordRestorer) mayBeFailedWrite(current records.Record, record bulk.Record) bool {
 	source := provenance.GetSourceVersion(current.Plaintext, current.Version)
-	// A slot has one winner, which the export has read. The survivors may hold only the proposal of a loser.
-	hasLostSlot := bulk.GetSlot(source) == record.Slot && !hasSameValue(current, record)
-	return isSuspended && hasComparableVersions(r.header, clusterMap) && (hasLostSlot || r.precedesRecord(source, record))
+	isEarlierBlindWrite := source.Sequence == 0 && source.UnixNano < r.header.StartedAt.UnixNano()
+	return isEarlierBlindWrite && record.Slot.Less(bulk.GetSlot(source)) && r.isSuspendedSinceBackup(record.Key)
 }
 
 // CheckRecovery returns an error unless a finished restore of all of b, which began under

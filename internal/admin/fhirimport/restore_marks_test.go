@@ -123,3 +123,18 @@ func TestRestoreRefusesAPatientWithoutItsMarkedList(t *testing.T) {
 	c.checkCodes(patientKey, "A")
 	c.checkMark(formatKey(0), true)
 }
+
+// s1ops-5
+func TestNewerBackupKeepsTheMarkThatAnOverwriteHasKept(t *testing.T) {
+	t.Parallel()
+	c := newNamedCluster(t, "first")
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "latex")))
+	older, newer := c.beginBackup().Finish(), c.beginBackup().Finish()
+	c = newNamedCluster(t, "second")
+	c.restoreBackups(backup.RestoreOptions{}, older)
+	c.checkConflicts(c.newImport("north", formatRedactedAllergy()), merge.ReasonIncompleteResource)
+	c.Memory.EditValue(formatKey(0), false, func([]byte) []byte { return nil })
+	c.restoreBackups(backup.RestoreOptions{Overwrite: true, Keys: []string{formatKey(0)}}, older)
+	c.restoreBackups(backup.RestoreOptions{}, newer)
+	c.checkMark(formatKey(0), true)
+}

@@ -144,6 +144,10 @@ func newReport(clusterMap *cluster.Map, d decoder, replies []memberReply, result
 		if result.Version.IsZero() || report.Vote.Deleted {
 			report.Vote.Outcome = OutcomeNotFound
 		}
+		if report.Vote.Outcome == OutcomeNotFound && clusterMap.Recovery.IsPartitionSuspended(report.Partition) {
+			err := fmt.Errorf("%w: %w", register.ErrUnavailable, cluster.ErrAwaitsRestore)
+			report.Vote = Vote{Outcome: OutcomeUnavailable, Error: err.Error(), Err: err}
+		}
 	}
 	for _, member := range replies {
 		replica := d.describeReplica(member, voted)

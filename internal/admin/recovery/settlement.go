@@ -64,6 +64,8 @@ type Settlement struct {
 	// IsDecided means that the record is in service. Version is then empty if it does not exist.
 	IsDecided bool   `json:"decided"`
 	Version   string `json:"version,omitempty"`
+	// IsSuspended means that the record's partition awaits a restore, so that an empty Version proves no absence.
+	IsSuspended bool `json:"suspended,omitempty"`
 	// IsForged has the meaning that it has in Dispute.
 	IsForged      bool        `json:"forged,omitempty"`
 	Candidates    []Candidate `json:"candidates,omitempty"`
@@ -147,6 +149,8 @@ func Settle(
 		ReportVersion: func(record wire.RecordID, version wire.Version) {
 			settlement := getSettlement(record)
 			settlement.IsDecided, settlement.Version = true, formatVersion(version)
+			clusterMap := env.Store().Map()
+			settlement.IsSuspended = clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(record))
 		},
 	})
 	slices.SortFunc(settlements, func(a, b *Settlement) int { return cmp.Compare(a.RecordID, b.RecordID) })
@@ -224,13 +228,23 @@ func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
 	chosen = slices.CompactFunc(chosen, func(a, b Candidate) bool { return a.ID == b.ID })
 	switch {
 	case choice.IsDeletion:
-		return Candidate{plaintext: envelope.Plaintext{Key: s.Key, Deleted: true}}, nil
+		return s.inheritMarks(Candidate{plaintext: envelope.Plaintext{Key: s.Key, Deleted: true}}), nil
 	case len(choice.CandidateIDs) == 0:
 		return Candidate{}, errNoChoice
 	case len(chosen) != 1:
 		return Candidate{}, fmt.Errorf("--choose names %d of its valid candidates, expected 1", len(chosen))
 	}
-	return chosen[0], nil
+	return s.inheritMarks(chosen[0]), nil
+}
+
+// inheritMarks keeps the marks that a later candidate may have had as the record's value, because only import removes those.
+func (s *Settlement) inheritMarks(chosen Candidate) Candidate {
+	for _, other := range s.Candidates {
+		if other.IsVouched && chosen.version.Less(other.version) {
+			chosen.plaintext = provenance.InheritMarks(chosen.plaintext, provenance.Decode(other.plaintext))
+		}
+	}
+	return chosen
 }
 
 // RemoveValues deletes the decrypted values.

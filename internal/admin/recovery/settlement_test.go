@@ -27,3 +27,21 @@ func TestChoiceKeepsTheCandidatesProvenance(t *testing.T) {
 		}
 	}
 }
+
+// s1ops-6
+func TestChoiceKeepsTheMarkOfALaterVouchedCandidate(t *testing.T) {
+	var marked provenance.Provenance
+	marked.SetIncomplete("north", true)
+	settlement := Settlement{Candidates: []Candidate{
+		{ID: "later", version: wire.Version{Counter: 3}},
+		{ID: "marked", version: wire.Version{Counter: 2}, IsVouched: true, plaintext: marked.AttachTo(envelope.Plaintext{Value: []byte("{}")})},
+		{ID: "earlier", version: wire.Version{Counter: 1}},
+	}}
+	for id, expected := range map[string]bool{"": true, "earlier": true, "marked": true, "later": false} {
+		chosen, err := settlement.applyChoice(Choice{IsDeletion: id == "", CandidateIDs: []string{id}})
+		plaintext := chosen.newPlaintext(wire.Version{Counter: 4}, "admin", false)
+		if actual := provenance.Decode(plaintext).IsIncomplete("north"); err != nil || actual != expected {
+			t.Errorf("the choice %q has the mark: %t, with error %v; expected %t", id, actual, err, expected)
+		}
+	}
+}

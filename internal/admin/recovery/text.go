@@ -14,6 +14,8 @@ func (s *Settlement) String() string {
 	}
 	var text strings.Builder
 	switch {
+	case s.IsDecided && s.Version == "" && s.IsSuspended:
+		return name + " has no surviving copy, and its partition awaits a restore"
 	case s.IsDecided && s.Version == "":
 		return name + " does not exist"
 	case s.IsDecided:
