@@ -51,3 +51,6 @@ A table that arrives after the activation changes nothing for a fully active ser
 `internal/harness/simulation/shared_positions_test.go` has a script for each find, and random schedules in which three agents take turns and lose their files, disks are refilled and restored, and two liars replay or forge tables.
 `-disk-schedules` sets their number. In the general simulation, liars replay tables, and half of the restarted agents lose their files.
 `TestOldDisksWithoutSavedPositionsServeNoOldValue` is the expected failure for case 1.
+
+Without the change, 4 of the first 12 schedules fail. With it, 400 schedules and 8,000 general seeds from 710000000 on had no violation.
+On real processes, an upgrade from cde44df9 under load, and 16 rounds of random faults beside two liars, had none either.

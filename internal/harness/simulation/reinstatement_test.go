@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,5 +142,7 @@ func TestFloorWaitsForMembersThatHaveKeptTheirTerms(t *testing.T) {
 	s.runFor(time.Second)
 	wipeDisks(s.servers[5:10]...)
 	s.removeRule(outage)
-	s.requireNever("an empty directory has a floor", func() bool { return s.servers[0].hasFloor(0) })
+	s.requireNever("an empty directory has a floor", func() bool {
+		return slices.ContainsFunc(s.servers[:10], func(server *server) bool { return server.hasFloor(0) })
+	})
 }
