@@ -92,6 +92,7 @@ func (l *Log) Replay(apply func(Entry)) (damage Damage, err error) {
 	}
 	r.loss = cmp.Or(r.loss, l.GetPosition().checkSuccessorOf(l.options.Previous))
 	damage.Loss = r.loss
+	l.estimateLastPurgeCheck()
 	return damage, nil
 }
 

@@ -1,10 +1,14 @@
 package storage
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Compaction alone would keep a released value for as long as its segment is mostly live. So that an erased value
 // leaves the disk, each segment also has a window in every purgePeriod, in which any released value makes it due.
-// The windows depend only on the wall clock, so a restart delays none of them. See journal/erasure.md.
+// The windows depend only on the wall clock, so a restart delays none of them. A segment whose window has ended
+// during an outage or a lack of space stays due. See journal/erasure.md.
 const (
 	purgePeriod = 6 * 24 * time.Hour
 	purgeWindow = 24 * time.Hour
@@ -23,13 +27,34 @@ func (l *Log) isPurgeDue(s *segment, now time.Time) bool {
 	if s.knownSince.IsZero() {
 		s.knownSince = now
 	}
-	if s.releasedBytes.Load() == 0 || now.Sub(s.knownSince) < minPurgeAge {
+	uncheckedTime := now.Sub(cmp.Or(s.purgeCheckedAt, now))
+	s.purgeCheckedAt = now
+	if s.releasedBytes.Load() == 0 || now.IsZero() {
 		return false
 	}
 	// The directory's ID keeps the members of a group from compacting at the same time.
 	fraction := float64((l.manifest.directoryID+uint64(s.number))*goldenRatioMultiplier) / (1 << 64)
 	offset := time.Duration(fraction * float64(purgePeriod))
-	return time.Duration(now.Add(offset).UnixNano())%purgePeriod < purgeWindow
+	phase := time.Duration(now.Add(offset).UnixNano()) % purgePeriod
+	isInWindow := phase < purgeWindow && now.Sub(s.knownSince) >= minPurgeAge
+	hasMissedWindow := uncheckedTime > (phase+purgePeriod-purgeWindow)%purgePeriod // the time since the last window's end
+	s.awaitsPurge = s.awaitsPurge || isInWindow || hasMissedWindow
+	return s.awaitsPurge
+}
+
+// estimateLastPurgeCheck takes the last write to any segment for the end of the previous run.
+func (l *Log) estimateLastPurgeCheck() {
+	var modifiedAt time.Time
+	for _, s := range *l.segments.Load() {
+		if file, isOSFile := s.file.(osFile); isOSFile {
+			if info, err := file.Stat(); err == nil && info.ModTime().After(modifiedAt) {
+				modifiedAt = info.ModTime()
+			}
+		}
+	}
+	for _, s := range *l.segments.Load() {
+		s.purgeCheckedAt = modifiedAt
+	}
 }
 
 // getWallTime returns the zero time without Options.Now, and no purge is then due.

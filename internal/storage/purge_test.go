@@ -48,3 +48,29 @@ func TestReleasedValueLeavesTheFilesByTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+// 0.6 listed-12. Each outage lasts one purge period, so most of these directories restart outside the window.
+func TestPurgeThatAnOutageHasMissedIsDueAtTheStart(t *testing.T) {
+	for directoryID := range uint64(4) {
+		fileSystem := storage.DirectoryFS(t.TempDir())
+		for _, outage := range []time.Duration{0, storage.PurgeDeadline} {
+			now := time.Now().Add(outage)
+			l, err := storage.OpenLog(fileSystem, storage.Options{NewDirectoryID: directoryID + 1, Now: func() time.Time { return now }})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var erased storage.Location
+			_, err = l.Replay(func(entry storage.Entry) { erased = entry.Location })
+			err = errors.Join(err, l.Start(nil))
+			if outage == 0 {
+				l.Append(storage.Entry{Kind: storage.KindValue}, storage.Payload{Value: make([]byte, 10_000)})
+				l.Append(storage.Entry{Kind: storage.KindValue}, storage.Payload{Value: []byte("erased")})
+			} else if l.Release(erased); !l.NeedsMaintenance() {
+				t.Errorf("directory %d has no compaction due after an outage of %v", directoryID, outage)
+			}
+			if err := errors.Join(err, l.Sync(), l.Close()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
