@@ -42,6 +42,8 @@ type Options struct {
 	AntiEntropyInterval time.Duration
 	// AbandonedWriteAge is how long x active members exclude a pending version before it is removed.
 	AbandonedWriteAge time.Duration
+	// CommitSweepInterval is the pause between two searches for lost Commits. Zero disables them, as a command needs none.
+	CommitSweepInterval time.Duration
 	// PageSize is the number of records in one List reply.
 	PageSize int
 	// Positions lets the agent detect old disks. If it is nil, a catch-up masks only one in each group.
@@ -136,6 +138,9 @@ func (a *Agent) Run() {
 	a.env.Go(a.runHeartbeats)
 	if a.exchanger != nil {
 		a.env.Go(a.exchanger.Run)
+	}
+	if a.options.CommitSweepInterval > 0 {
+		a.env.Go(a.runCommitSweeps)
 	}
 	for a.env.Err() == nil {
 		for _, server := range remote.GetServers(a.env.Store().Map()) {

@@ -16,6 +16,8 @@ import (
 	"pickett.example/maskstore/internal/repair/agent"
 )
 
+const commitSweepInterval = 20 * time.Second
+
 // daemon gives other goroutines access to a running agent.
 type daemon struct {
 	*Connection
@@ -39,7 +41,9 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	if err != nil {
 		return err
 	}
-	agent := agent.New(connection, agent.Options{Logger: logger, Positions: positions, PositionSigner: positionSigner{connection}})
+	agent := agent.New(connection, agent.Options{
+		Logger: logger, Positions: positions, PositionSigner: positionSigner{connection}, CommitSweepInterval: commitSweepInterval,
+	})
 	d := &daemon{Connection: connection, agent: agent, positions: positions}
 	d.Go(d.agent.Run)
 	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
