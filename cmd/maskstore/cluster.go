@@ -242,7 +242,7 @@ func (a *administration) applyChange(stoppedIDs []string, getTarget func() ([]cl
 	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}
 	err = membership.Apply(a, membership.Options{
 		Target: target, SigningKey: authority.Key(), StoppedIDs: stoppedIDs, ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents,
-		Agents: a.configuration.RepairAgents, PollCopyJob: a.PollCopyJob,
+		Agents: a.configuration.RepairAgents, PollCopyJob: a.PollCopyJob, StateDirectory: a.configuration.StateDirectory,
 	})
 	printer.Close()
 	if err != nil && !errors.Is(err, membership.ErrFaultyMembers) {

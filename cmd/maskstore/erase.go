@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/fhirimport"
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/config"
 )
 
@@ -58,6 +59,19 @@ func checkAgentsAreListed(command *cobra.Command) error {
 		return err
 	}
 	return erasure.CheckAgentsAreListed(configuration)
+}
+
+// checkMembershipIsFinal follows a request to the servers, which has saved their map.
+func checkMembershipIsFinal(command *cobra.Command) error {
+	configuration, err := loadConfig(command, config.LoadClient)
+	if err != nil {
+		return err
+	}
+	_, store, err := configuration.Open()
+	if err != nil {
+		return err
+	}
+	return membership.CheckFinished(configuration.StateDirectory, store.Map())
 }
 
 func runWithEraser(command *cobra.Command, options bulk.Options, run func(*erasure.Eraser) error) error {
@@ -110,8 +124,8 @@ func newEraseStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "List the erasures, and when the servers' files no longer hold their values",
 		Long: `Status lists each erased key and patient with its deadline, by which every correct server that runs
-has compacted the values away. It exits with 1 if an erasure is unfinished, or if a repair agent
-does not confirm that its archive has applied all erasures.`,
+has compacted the values away. It exits with 1 if an erasure or a membership change is unfinished, or if
+a repair agent does not confirm that its archive has applied all erasures.`,
 		Example: "  maskstore erase status --config admin.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -122,7 +136,7 @@ does not confirm that its archive has applied all erasures.`,
 				}
 				err = printReport(command, statuses, func() error { return printErasures(command.OutOrStdout(), statuses) })
 				if len(statuses) > 0 {
-					err = errors.Join(err, checkAgentsAreListed(command), eraser.CheckArchives(command.Context()))
+					err = errors.Join(err, checkAgentsAreListed(command), eraser.CheckArchives(command.Context()), checkMembershipIsFinal(command))
 				}
 				return errors.Join(err, erasure.CheckFinished(statuses))
 			})

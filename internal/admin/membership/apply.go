@@ -51,6 +51,8 @@ type Progress struct {
 type Options struct {
 	Target     []cluster.Server
 	SigningKey ed25519.PrivateKey
+	// StateDirectory, if set, records that servers have got copies outside their groups.
+	StateDirectory string
 	// StoppedIDs name the moved servers whose former hosts the administrator has stopped permanently.
 	StoppedIDs []string
 	// ReportProgress may be nil. It does not block.
@@ -84,7 +86,7 @@ func newChange(env remote.Environment, options Options) *change {
 // Apply changes the cluster's membership to options.Target, and returns once the closing epoch is sent.
 // Repair agents must be running. The caller holds the lock from LockChanges.
 //
-// The only state is the map in env.Store, and every map is durable there before it is sent.
+// The only state that it needs is the map in env.Store, and every map is durable there before it is sent.
 // So calling Apply again resumes an interrupted change, also toward another target.
 func Apply(env remote.Environment, options Options) error {
 	c := newChange(env, options)
@@ -162,6 +164,9 @@ func (c *change) startStep(draft *cluster.Map) error {
 	// Copying ahead keeps the leaving member in service meanwhile, which is no gain if it is quarantined.
 	isRevoked := func(server cluster.Server) bool { return isSiteRevoked(c.env.Store().Revocations(), server.Site) }
 	if !slices.ContainsFunc(listDepartingMembers(c.current, staying), isRevoked) {
+		if err := c.saveCopyEpoch(); err != nil {
+			return err
+		}
 		failed = c.copyAhead(draft)
 	}
 	if err := c.waitForSources(draft); err != nil {
@@ -215,9 +220,9 @@ func (c *change) pollPhase(phase Phase, totalCount int, poll func() (remainingCo
 	return nil
 }
 
-// publishClosingEpoch drops PreviousServers, which lets former members delete their copies.
+// publishClosingEpoch drops PreviousServers, which lets servers delete their copies outside their groups.
 func (c *change) publishClosingEpoch() error {
-	if len(c.current.PreviousServers) > 0 {
+	if CheckFinished(c.StateDirectory, c.current) != nil { // An unreadable file may hide copies too.
 		if err := c.retryCheck(func() error { return c.requireCompleteGroups(listAllPartitions(c.current)) }); err != nil {
 			return err
 		}
