@@ -17,6 +17,12 @@ const ActivityPath = "/v1/archive/activity"
 // RepetitionPeriod is the time within which a client's accesses to one record may be listed as one.
 const RepetitionPeriod = time.Minute
 
+// ArchiveMergePeriod is the part of RepetitionPeriod in which an archive's event stands for further accesses.
+const ArchiveMergePeriod = 25 * time.Second
+
+// maxClockDifference keeps a read after ActivityQuery.Since within the RepetitionPeriod by which a listing begins earlier.
+const maxClockDifference = RepetitionPeriod - ArchiveMergePeriod
+
 // Index is a list of events that an archive keeps for each subject. Its value is stored.
 type Index byte
 
@@ -69,12 +75,17 @@ func (c Client) ListActivity(ctx context.Context, query ActivityQuery) (events [
 	var merged Page
 	hasAnswer := false
 	for _, agent := range c.Agents {
+		calledAt := time.Now()
 		activity, agentErr := c.readActivity(ctx, agent, query)
 		if activity == nil {
 			err = errors.Join(err, agentErr)
 			continue
 		}
 		hasAnswer = true
+		if !activity.agreesWithClock(calledAt, time.Now()) {
+			activity.Covered = nil
+			activity.IsCurrent = false
+		}
 		events = append(events, activity.Events...)
 		merged = MergePages([]Page{merged, {Covered: activity.Covered, IsCurrent: activity.IsCurrent}})
 	}
@@ -86,6 +97,15 @@ func (c Client) ListActivity(ctx context.Context, query ActivityQuery) (events [
 		gaps = slices.Insert(gaps, 0, Interval{query.Since, since})
 	}
 	return removeRepetitions(events), slices.DeleteFunc(gaps, func(gap Interval) bool { return gap.To.Before(query.Since) }), nil
+}
+
+// agreesWithClock reports whether the times of a, which was requested between two times of the caller, compare with the caller's.
+func (a *Activity) agreesWithClock(calledAt, answeredAt time.Time) bool {
+	if len(a.Covered) == 0 {
+		return true
+	}
+	end := a.Covered[len(a.Covered)-1].To
+	return end.Sub(answeredAt) <= maxClockDifference && (!a.IsCurrent || calledAt.Sub(end) <= maxClockDifference)
 }
 
 // readActivity returns nil without an error if agent has no archive.
@@ -112,7 +132,7 @@ func removeRepetitions(events []Event) []Event {
 		key := event
 		key.Time = time.Time{}
 		previous, isListed := listedAt[key]
-		if isListed && (event.Index == WritesByClient || event.Time.Sub(previous) < RepetitionPeriod) {
+		if isListed && (event.Index == WritesByClient || event.Time.Sub(previous) < RepetitionPeriod-ArchiveMergePeriod) {
 			return true
 		}
 		listedAt[key] = event.Time

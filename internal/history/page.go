@@ -54,7 +54,7 @@ type Entry struct {
 	ErasureDigests []wire.RecordID `json:"-"`
 }
 
-// Interval is a period on an archive's clock.
+// Interval is a period on the servers' clocks.
 type Interval struct {
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`

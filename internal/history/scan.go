@@ -1,7 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +24,9 @@ type ScanQuery struct {
 	// BeginsErasure makes the archive store no earlier write from now on, unless that has a Commit.
 	// The scan therefore shows every record that the servers may not list.
 	BeginsErasure bool `json:"begins_erasure,omitempty"`
+	// ReadSince, unless zero, selects the records that may have been read since then, in any order and possibly repeated.
+	// It includes those without a value.
+	ReadSince time.Time `json:"read_since,omitzero"`
 }
 
 // ScannedValue is one envelope of an archive.
@@ -46,6 +52,39 @@ func (c Client) ScanValues(ctx context.Context, beginsErasure bool, visit func(S
 		scans.Go(func() error { return c.scanArchive(ctx, agent, ScanQuery{BeginsErasure: beginsErasure}, visit) })
 	}
 	return scans.Wait()
+}
+
+// ScanReadRecords calls visit for each record that may have been read since a time. It returns a client of the archives that have answered.
+func (c Client) ScanReadRecords(ctx context.Context, since time.Time, visit func(ScannedValue)) (Client, error) {
+	answering := Client{AgentClient: c.AgentClient}
+	var failure error
+	for _, agent := range c.Agents {
+		hasArchive, err := c.scanReadRecordsOf(ctx, agent, since, visit)
+		if hasArchive {
+			answering.Agents = append(answering.Agents, agent)
+		}
+		failure = errors.Join(failure, err)
+	}
+	if len(answering.Agents) == 0 {
+		return answering, cmp.Or(failure, ErrNoArchive)
+	}
+	return answering, nil
+}
+
+func (c Client) scanReadRecordsOf(ctx context.Context, agent cluster.Server, since time.Time, visit func(ScannedValue)) (hasArchive bool, err error) {
+	query := ScanQuery{ReadSince: since.Add(-time.Nanosecond)} // The zero time selects every read too.
+	for {
+		var page ScanPage
+		if hasArchive, err := c.requestPage(ctx, agent, ScanPath, query, &page); !hasArchive {
+			return false, err
+		}
+		for _, value := range page.Values {
+			visit(value)
+		}
+		if query.Cursor = page.Next; query.Cursor == nil {
+			return true, nil
+		}
+	}
 }
 
 func (c Client) scanArchive(ctx context.Context, agent cluster.Server, query ScanQuery, visit func(ScannedValue) bool) error {

@@ -186,7 +186,11 @@ func (s *server) handleRequest(client transportserver.Responder, request *wire.R
 			s.checkConnections()
 		}
 	case request.Kind == wire.KindReadJournal && access.IsAuthorized(principal, request):
-		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Journal: s.journal.ReadPage(*request.Journal)})
+		reply := &wire.Reply{Kind: request.Kind, ID: request.ID, Journal: s.journal.ReadPage(*request.Journal)}
+		if request.AsksClocks {
+			reply.Clocks.UnixMicro = uint64(time.Now().UnixMicro())
+		}
+		client.Respond(reply)
 	default:
 		current.Handle(clock.Now(), principal, request, s.journal.RecordRequest(principal, request, client))
 	}

@@ -68,6 +68,13 @@ func TestStolenWorkstationIsListedAndReverted(t *testing.T) {
 	requireRows(t, listRows(admin, "audit", "--patient", "3", "--since", since),
 		"admin read Patient/3/Condition", "client read Patient/3/AllergyIntolerance", "stolen read Patient/3/Condition")
 
+	// 0.6 user-14
+	clinician.putValue("Patient/7/note", "confidential")
+	thief.requireValue("Patient/7/note", "confidential")
+	if rows := listRows(admin, "audit", "--patient", "7", "--since", since); !slices.Contains(rows, "stolen read Patient/7/note") {
+		t.Errorf("the rows are %q, expected the read of the note", rows)
+	}
+
 	clinician.putValue("edited-last", "the clinician's")
 	for _, key := range []string{"edited", "edited", "edited-last", "edited-first", "edited-earlier", "overwritten"} {
 		thief.putValue(key, "wrong")

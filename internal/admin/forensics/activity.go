@@ -51,27 +51,39 @@ type Report struct {
 	Gaps []history.Interval `json:"gaps,omitempty"`
 }
 
-// ListReadsOfPatient lists the reads of the keys of a chart, whether or not those exist.
+// ListReadsOfPatient lists the reads of the records under a chart's prefix, and those of its lists even if they do not exist.
 func ListReadsOfPatient(ctx context.Context, store *records.Store, patientID string, since time.Time) (Report, error) {
 	keys, err := chart.ListKeys(patientID)
 	if err != nil {
 		return Report{}, err
 	}
-	var subjects []history.Subject
-	keysByID := map[wire.RecordID]string{}
+	search := &chartSearch{store: store, patientID: patientID, keysByID: map[wire.RecordID]string{}, isIdentified: map[wire.RecordID]bool{}}
 	for _, key := range keys {
-		id := store.GetRecordID(key)
-		keysByID[id] = key
+		search.keysByID[store.GetRecordID(key)] = key
+	}
+	archives, err := search.searchArchives(ctx, since)
+	if err != nil {
+		return Report{}, records.WrapArchiveError(err)
+	}
+	isComplete, err := search.searchServers(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	subjects := []history.Subject{{Index: history.ReadsByClient}} // It has no events, and adds the gaps of all partitions.
+	for id := range search.keysByID {
 		subjects = append(subjects, history.Subject{Index: history.ReadsOfRecord, Name: id.String()})
 	}
-	report, err := listRows(ctx, store, since, subjects...)
-	report.setKeys(keysByID)
+	report, err := listRows(ctx, archives, since, subjects...)
+	report.setKeys(search.keysByID)
+	if !isComplete { // A record with an unknown key may belong to the chart.
+		report.Gaps = []history.Interval{{From: since.UTC(), To: time.Now().UTC()}}
+	}
 	return report, err
 }
 
 // ListReadsByClient lists the reads with the certificates of one ID.
 func ListReadsByClient(ctx context.Context, store *records.Store, clientID string, since time.Time) (Report, error) {
-	report, err := listRows(ctx, store, since, history.Subject{Index: history.ReadsByClient, Name: clientID})
+	report, err := listRows(ctx, store.GetArchiveClient(), since, history.Subject{Index: history.ReadsByClient, Name: clientID})
 	if err != nil {
 		return Report{}, err
 	}
@@ -88,14 +100,14 @@ func ListChanges(ctx context.Context, store *records.Store, clientID string, sin
 }
 
 func listChangeRows(ctx context.Context, store *records.Store, clientID string, since time.Time) (Report, error) {
-	return listRows(ctx, store, since,
+	return listRows(ctx, store.GetArchiveClient(), since,
 		history.Subject{Index: history.WritesByClient, Name: clientID},
 		history.Subject{Index: history.WritesByClient},
 		history.Subject{Index: history.AnnouncementsByClient, Name: clientID})
 }
 
-func listRows(ctx context.Context, store *records.Store, since time.Time, subjects ...history.Subject) (Report, error) {
-	events, gaps, err := store.GetArchiveClient().ListActivity(ctx, history.ActivityQuery{Subjects: subjects, Since: since})
+func listRows(ctx context.Context, archives history.Client, since time.Time, subjects ...history.Subject) (Report, error) {
+	events, gaps, err := archives.ListActivity(ctx, history.ActivityQuery{Subjects: subjects, Since: since})
 	report := Report{Rows: []Row{}, Gaps: gaps}
 	for _, event := range events {
 		row := Row{Time: event.Time, Action: ActionRead, Client: event.ClientID, Record: event.Record}

@@ -3,8 +3,10 @@ package archive
 import (
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -25,9 +27,9 @@ type accessKey struct {
 }
 
 type accessVotes struct {
-	isConfirmed   bool
-	reporterCount uint8
-	reporters     [quorum.MaxGroupSize / 4]uint16 // at most b indexes in accessTally.serverIDs
+	confirmedUnixNano int64 // 0 until the confirmation
+	reporterCount     uint8
+	reporters         [quorum.MaxGroupSize / 4]uint16 // at most b indexes in accessTally.serverIDs
 }
 
 type accessTally struct {
@@ -52,15 +54,16 @@ func (a *accessTally) getServerIndex(serverID string) uint16 {
 }
 
 // addAccessReport reports whether the server's entry is the one that confirms its access.
-// Further reports of a confirmed access count for nothing until its votes expire.
-func (t *tally) addAccessReport(clusterMap *cluster.Map, serverID string, entry *wire.JournalEntry) (isConfirmed bool) {
+// Further reports of a confirmed access count for nothing for history.ArchiveMergePeriod.
+func (t *tally) addAccessReport(clusterMap *cluster.Map, serverID string, entry *wire.JournalEntry, now time.Time) (isConfirmed bool) {
 	accesses := &t.accesses
 	key := accessKey{entry.Record, maphash.String(accesses.seed, entry.ClientID) + uint64(entry.Event)}
 	earlier, isCurrent := accesses.current[key]
 	if !isCurrent {
 		earlier = accesses.previous[key]
 	}
-	if earlier.isConfirmed || !isMember(clusterMap, entry.Record, serverID) {
+	isMerged := earlier.confirmedUnixNano != 0 && now.Sub(time.Unix(0, earlier.confirmedUnixNano)).Abs() < history.ArchiveMergePeriod
+	if isMerged || !isMember(clusterMap, entry.Record, serverID) {
 		return false
 	}
 	reporter := accesses.getServerIndex(serverID)
@@ -80,13 +83,13 @@ func (t *tally) addAccessReport(clusterMap *cluster.Map, serverID string, entry 
 		t.openReportCounts[serverID]++
 	} else {
 		t.closeReports(&votes)
-		votes = accessVotes{isConfirmed: true}
+		votes = accessVotes{confirmedUnixNano: now.UnixNano()}
 	}
 	if !isCurrent {
 		delete(accesses.previous, key)
 	}
 	accesses.current[key] = votes
-	return votes.isConfirmed
+	return votes.confirmedUnixNano != 0
 }
 
 func (v *accessVotes) listReporters() []uint16 { return v.reporters[:v.reporterCount] }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/history"
@@ -53,9 +55,13 @@ type Archive struct {
 	network    Network
 	database   database
 	health     *health
+	clock      *serverClock
 	fetches    chan confirmation
 	startedAt  time.Time
 	instanceID string // see history.ErasureState
+
+	fetchDelays fetchDelays
+	lateFetches errgroup.Group
 
 	mutex      sync.Mutex
 	tally      *tally
@@ -69,36 +75,41 @@ type Archive struct {
 	flushedAt  time.Time // the start of the last successful flush
 }
 
-// Open creates the directory if it does not exist.
+// Open waits for the servers' clocks, and creates the directory if it does not exist.
 func Open(network Network, options Options) (*Archive, error) {
-	return openArchive(network, options, newHealth(options.Logger))
+	return openArchive(context.Background(), network, options, newHealth(options.Logger))
 }
 
-func openArchive(network Network, options Options, health *health) (*Archive, error) {
+func openArchive(ctx context.Context, network Network, options Options, health *health) (*Archive, error) {
+	measured, err := waitForClock(ctx, network)
+	if err != nil {
+		return nil, err
+	}
 	clusterMap := network.Map()
 	getGeneration := func(record wire.RecordID) uint64 { return network.Map().Recovery.GetGeneration(record) }
 	db, stored, err := openDatabase(options.Directory, clusterMap.ClusterID, getGeneration, health)
 	if err != nil {
 		return nil, fmt.Errorf("it does not open: %w", err)
 	}
-	now := getWallTime()
+	now, _ := measured.getTime()
 	a := &Archive{
-		startedAt: now, instanceID: rand.Text(), health: health,
+		startedAt: now, instanceID: rand.Text(), health: health, clock: measured,
 		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
 		tally: newTally(), coverage: newCoverage(stored, clusterMap, now),
 		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
+		fetchDelays: fetchDelays{delays: map[string]fetchDelay{}},
 	}
+	a.lateFetches.SetLimit(maxLateFetchCount)
 	if err := a.saveProgress(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return a, nil
 }
 
-// getWallTime has no monotonic reading, so that it compares with stored times as with others, and includes a suspend.
-func getWallTime() time.Time { return time.Now().UTC().Round(0) }
-
 // Close must follow the return of Run and of every request.
-func (a *Archive) Close() error { return errors.Join(a.saveProgress(), a.database.Close()) }
+func (a *Archive) Close() error {
+	return errors.Join(a.lateFetches.Wait(), a.saveProgress(), a.database.Close())
+}
 
 // Run reads the journals until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
@@ -123,7 +134,14 @@ func (a *Archive) Run(ctx context.Context) {
 		defer a.health.setFlushStart(time.Time{})
 		return a.saveProgress()
 	})
-	repeatTask(expiryInterval, func() error { return a.expireVersions(ctx, getWallTime().Add(-a.options.Retention)) })
+	repeatTask(deferredFetchInterval, func() error { return a.repeatDeferredFetches(ctx) })
+	repeatTask(expiryInterval, func() error { return a.expireOldVersions(ctx) })
+	repeatTask(pollInterval, func() error {
+		if _, isCurrent := a.clock.getTime(); !isCurrent {
+			a.synchronizeClock(ctx)
+		}
+		return nil
+	})
 	repeatTask(resolutionTime, func() error {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -167,7 +185,7 @@ func (a *Archive) readJournal(ctx context.Context, serverID string) (hasMore boo
 	cursor := a.coverage.sources[serverID].cursor
 	a.mutex.Unlock()
 
-	requestedAt := moment{getWallTime(), clusterMap.Epoch}
+	requestedAt := moment{a.getTime(), clusterMap.Epoch}
 	request := &wire.Request{Kind: wire.KindReadJournal, Map: clusterMap.ID(), Journal: &cursor}
 	reply, err := a.network.Call(ctx, clusterMap.Servers[index], request)
 	if err != nil || reply.Status != wire.StatusOK || reply.Journal == nil {
@@ -179,7 +197,7 @@ func (a *Archive) readJournal(ctx context.Context, serverID string) (hasMore boo
 
 func (a *Archive) updateMapLocked() *cluster.Map {
 	if clusterMap := a.network.Map(); clusterMap != a.coverage.clusterMap {
-		a.coverage.installMap(clusterMap, getWallTime())
+		a.coverage.installMap(clusterMap, a.getTime())
 	}
 	return a.coverage.clusterMap
 }
@@ -189,10 +207,10 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 	defer a.mutex.Unlock()
 	clusterMap := a.updateMapLocked()
 	source := a.coverage.sources[serverID]
-	if source == nil {
+	now, isClockCurrent := a.clock.getTime()
+	if source == nil || !isClockCurrent { // The next request gets the same entries.
 		return
 	}
-	now := getWallTime()
 	if !source.hasBeenRead() { // The entries may precede an erasure from before the archive's first start.
 		a.coverage.recordPage(serverID, page, requestedAt, now)
 		return
@@ -205,7 +223,7 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 			facts := a.tally.addReport(clusterMap, report{serverID, *entry, source.getLastCheckpoint().moment})
 			confirmed = append(confirmed, facts...)
 			events = appendWriteEvent(events, facts, now)
-		} else if a.tally.addAccessReport(clusterMap, serverID, entry) {
+		} else if a.tally.addAccessReport(clusterMap, serverID, entry, now) {
 			events = appendAccessEvents(events, access{entry.Event, entry.Record, entry.ClientID}, now)
 		}
 	}

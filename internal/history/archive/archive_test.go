@@ -16,6 +16,7 @@ func (a testArchive) expireCommits(before time.Time) {
 	a.group.check(a.expireVersions(a.group.Context(), before.Add(resolutionTime)))
 }
 
+// 0.6 archive-5.
 func TestCommitThatARecoveryHasDroppedExpiresNoVersion(t *testing.T) {
 	for _, isReadLate := range []bool{false, true} {
 		t.Run("", func(t *testing.T) {
@@ -52,6 +53,7 @@ func TestCommitThatARecoveryHasDroppedExpiresNoVersion(t *testing.T) {
 	}
 }
 
+// 0.6 archive-12.
 func TestKilledArchiveKeepsTheValuesThatItHasServed(t *testing.T) {
 	g := newTestGroup(t)
 	a := g.openArchive()

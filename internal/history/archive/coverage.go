@@ -13,7 +13,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file decides in which periods a write can have escaped the vote. It does no I/O, and all times are the archive's.
+// This file decides in which periods a write can have escaped the vote. It does no I/O, and all times are those of serverClock.
 //
 // Of the q members that acknowledge a write, b may omit it, and b+1 must report it. So the
 // journals of q-2b-1 further members may be missing. A period in which more are missing is a gap.
@@ -36,7 +36,7 @@ type outage struct {
 	Partitions *big.Int  `json:"partitions"` // a bit set, never modified; nil means all
 }
 
-// moment is a time on the archive's clock, with the epoch of its map at that time.
+// moment is a time on the archive's serverClock, with the epoch of its map at that time.
 type moment struct {
 	Time  time.Time `json:"time"`
 	Epoch uint64    `json:"epoch"`
@@ -62,6 +62,15 @@ type source struct {
 func (s *source) getLastCheckpoint() checkpoint { return s.checkpoints[len(s.checkpoints)-1] }
 
 func (s *source) getReadTime() time.Time { return s.getLastCheckpoint().Time }
+
+// findInterruption returns the time of the first checkpoint that no other has followed within ackSpread.
+func (s *source) findInterruption() time.Time {
+	index := 0
+	for index+1 < len(s.checkpoints) && s.checkpoints[index+1].Time.Sub(s.checkpoints[index].Time) <= ackSpread {
+		index++
+	}
+	return s.checkpoints[index].Time
+}
 
 // hasBeenRead is false until the archive has first reached the end of the server's journal.
 func (s *source) hasBeenRead() bool { return s.getLastCheckpoint().JournalID != 0 }
@@ -98,6 +107,7 @@ func newCoverage(stored storedCoverage, clusterMap *cluster.Map, now time.Time) 
 		}
 		c.sources[serverID] = s
 	}
+	c.forgetAfter(now)
 	from := c.findOldestTime(now, func(s *source) time.Time { return s.getReadTime() })
 	// The reads of that period get the present time, and their repetitions are dropped. One outage is a gap only for reads.
 	c.addOutage("restart of the archive", outage{From: from, To: now})
@@ -116,9 +126,15 @@ func (c *coverage) findOldestTime(oldest time.Time, getTime func(*source) time.T
 
 // installMap follows a change of the map.
 func (c *coverage) installMap(clusterMap *cluster.Map, now time.Time) {
-	// A server that has not been read for longer has an outage of its own.
+	// Servers return their journals under any map, so the change may have happened during an interruption that has just ended.
 	from := c.findOldestTime(now, func(s *source) time.Time {
-		return slices.MaxFunc([]time.Time{s.getReadTime(), now.Add(-maxReadDelay)}, time.Time.Compare)
+		earliest := now.Add(-maxReadDelay) // A server that has not been read for longer has an outage of its own.
+		if now.Sub(c.startedAt) <= resolutionTime {
+			earliest = time.Time{}
+		} else if s.getReadTime().After(earliest) {
+			earliest = earliest.Add(-resolutionTime)
+		}
+		return slices.MaxFunc([]time.Time{s.findInterruption(), earliest}, time.Time.Compare)
 	})
 	c.replaceMap(c.clusterMap.Epoch, clusterMap, from, now)
 }
@@ -212,6 +228,21 @@ func (c *coverage) forgetBefore(since time.Time) {
 	for name, outages := range c.outages {
 		if c.outages[name] = slices.DeleteFunc(outages, func(o outage) bool { return o.To.Before(since) }); len(c.outages[name]) == 0 {
 			delete(c.outages, name)
+		}
+	}
+}
+
+// forgetAfter follows a clock that was set back, so that the archive claims nothing about the time after now.
+func (c *coverage) forgetAfter(now time.Time) {
+	c.since = slices.MinFunc([]time.Time{c.since, now}, time.Time.Compare)
+	var step time.Duration
+	for _, s := range c.sources {
+		step = max(step, s.getReadTime().Sub(now))
+	}
+	c.startedAt = slices.MinFunc([]time.Time{c.startedAt, now}, time.Time.Compare)
+	for _, s := range c.sources {
+		for index := range s.checkpoints {
+			s.checkpoints[index].Time = s.checkpoints[index].Time.Add(-step)
 		}
 	}
 }

@@ -23,6 +23,7 @@ const (
 	erasureDigestTable = 'd' // -> history.ErasureState.Digest
 	erasureTable       = 'e' // record -> the ETag below which its values are erased, and its generation at that time
 	factTable          = 'f' // record, ETag, factKind, client ID -> time, and for a Commit the epoch of commitTable, unless the key is older
+	deferredFetchTable = 'p' // record, ETag -> deferredFetch
 	commitTable        = 't' // time, record, ETag -> an epoch that had begun before the Commit
 	valueTable         = 'v' // record, ETag -> envelope
 	activityTable      = 'x' // see activity_index.go
@@ -225,6 +226,7 @@ func (d database) readPage(query history.Query) (page history.Page, err error) {
 	for facts.Last(); facts.Valid(); facts.Prev() {
 		etag := decodeVersionKey(facts.Key()).etag
 		if len(page.Entries) == 0 || page.Entries[len(page.Entries)-1].ETag != etag {
+			page.Entries = dropUnsentEntry(page.Entries)
 			if page.HasMore = len(page.Entries) >= max(query.Limit, 1) || valueBytes >= maxPageBytes; page.HasMore {
 				break
 			}
@@ -237,7 +239,16 @@ func (d database) readPage(query history.Query) (page history.Page, err error) {
 		}
 		applyFact(&page.Entries[len(page.Entries)-1], facts.Key()[versionKeyBytes:], facts.Value())
 	}
+	page.Entries = dropUnsentEntry(page.Entries)
 	return page, nil
+}
+
+// dropUnsentEntry removes the last entry unless a client has sent its version. Any client can send a Commit of any version.
+func dropUnsentEntry(entries []history.Entry) []history.Entry {
+	if last := len(entries) - 1; last >= 0 && !entries[last].WasStored && !entries[last].IsReplaced && len(entries[last].SenderIDs) == 0 {
+		return entries[:last]
+	}
+	return entries
 }
 
 func applyFact(entry *history.Entry, kindAndClientID, encodedTime []byte) {

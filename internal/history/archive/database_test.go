@@ -40,7 +40,7 @@ func newDatabaseFixture(t *testing.T) *databaseFixture {
 // addVersion returns the random value of a committed version.
 func (f *databaseFixture) addVersion(record byte, counter uint64, committedAt time.Time) []byte {
 	id, value := versionID{wire.RecordID{record}, wire.Version{Counter: counter}}, []byte(rand.Text()+rand.Text())
-	f.check(f.addFacts([]confirmation{{versionID: id, fact: fact{kind: factCommitted}}}, committedAt))
+	f.check(f.addFacts([]confirmation{{versionID: id, fact: fact{kind: factStored}}, {versionID: id, fact: fact{kind: factCommitted}}}, committedAt))
 	f.check(f.addValue(id, committedAt, value))
 	return value
 }

@@ -105,6 +105,7 @@ func TestScanReturnsTheHighestValueOfEachRecord(t *testing.T) {
 	}
 }
 
+// 0.6 archive-6.
 func TestWriteBelowAnErasureIsKeptAfterARecovery(t *testing.T) {
 	g := newTestGroup(t)
 	a := g.openArchive()

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,9 @@ type testGroup struct {
 	journals   [10]journal.Journal
 	values     map[[32]byte][]byte            // by digest
 	current    map[wire.RecordID]wire.Version // A read of any other record fails.
+	// answerFetch, unless nil, replaces the reply of the member with an index. A nil reply is silence.
+	answerFetch  func(index int, request *wire.Request) *wire.Reply
+	clockOffsets [10]atomic.Int64 // from the host's clock, in nanoseconds
 }
 
 var (
@@ -47,12 +51,20 @@ func (g *testGroup) check(err error) {
 
 func (g *testGroup) Map() *cluster.Map { return g.clusterMap }
 
-func (g *testGroup) Call(_ context.Context, server cluster.Server, request *wire.Request) (*wire.Reply, error) {
+func (g *testGroup) Call(ctx context.Context, server cluster.Server, request *wire.Request) (*wire.Reply, error) {
+	index, _ := g.clusterMap.FindServer(server.ID)
+	if request.Kind == wire.KindFetch && g.answerFetch != nil {
+		if reply := g.answerFetch(index, request); reply != nil {
+			return reply, nil
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if request.Kind == wire.KindFetch {
 		return &wire.Reply{Value: g.values[request.Versions[0].Digest]}, nil
 	}
-	index, _ := g.clusterMap.FindServer(server.ID)
-	return &wire.Reply{Status: wire.StatusOK, Journal: g.journals[index].ReadPage(*request.Journal)}, nil
+	clocks := wire.Clocks{UnixMicro: uint64(time.Now().Add(time.Duration(g.clockOffsets[index].Load())).UnixMicro())}
+	return &wire.Reply{Status: wire.StatusOK, Journal: g.journals[index].ReadPage(*request.Journal), Clocks: clocks}, nil
 }
 
 func (g *testGroup) Read(_ context.Context, record wire.RecordID, _ register.ReadOptions) (register.ReadResult, error) {
@@ -144,6 +156,9 @@ func (a testArchive) readJournals(members []int) {
 	}
 	for len(a.fetches) > 0 {
 		a.completeFetch(a.group.Context(), <-a.fetches)
+	}
+	if a.group.answerFetch == nil { // No member is silent.
+		a.group.check(a.lateFetches.Wait())
 	}
 }
 

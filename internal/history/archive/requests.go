@@ -21,7 +21,7 @@ const (
 // Query answers once the archive has every write of the record that was acknowledged before the call, or after maxQueryDelay.
 // It records the call as a read by callerID.
 func (a *Archive) Query(ctx context.Context, callerID string, query history.Query) (history.Page, error) {
-	calledAt := getWallTime()
+	calledAt := a.getTime()
 	if err := a.database.addEvents(appendAccessEvents(nil, access{wire.EventRead, query.Record, callerID}, calledAt)); err != nil {
 		return history.Page{}, err
 	}
@@ -39,12 +39,12 @@ func (a *Archive) Query(ctx context.Context, callerID string, query history.Quer
 
 // waitForRecord returns the record's covered periods once those reach calledAt and no value is due, or maxQueryDelay after calledAt.
 func (a *Archive) waitForRecord(ctx context.Context, record wire.RecordID, calledAt time.Time) (covered []history.Interval) {
-	ctx, cancel := context.WithDeadline(ctx, calledAt.Add(maxQueryDelay))
+	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay-a.getTime().Sub(calledAt))
 	defer cancel()
 	for {
 		a.mutex.Lock()
 		clusterMap := a.updateMapLocked()
-		covered = a.coverage.listCoveredPeriods(clusterMap.GetPartition(record), countToleratedForWrites(clusterMap), getWallTime())
+		covered = a.coverage.listCoveredPeriods(clusterMap.GetPartition(record), countToleratedForWrites(clusterMap), a.getTime())
 		isFetching := a.fetchCount[record] > 0
 		a.mutex.Unlock()
 		if (endsAfter(covered, calledAt) && !isFetching) || !clock.Sleep(ctx, queryCheckInterval) {
@@ -55,7 +55,7 @@ func (a *Archive) waitForRecord(ctx context.Context, record wire.RecordID, calle
 
 // Erase returns once the values are durably deleted. The database removes their former files moments later.
 func (a *Archive) Erase(ctx context.Context, erasures []history.Erasure) error {
-	calledAt := getWallTime()
+	calledAt := a.getTime()
 	for _, erasure := range erasures {
 		commit, err := a.database.readKey(encodeFactKey(versionID{erasure.Record, erasure.Below}, factCommitted))
 		if err != nil {
@@ -69,7 +69,7 @@ func (a *Archive) Erase(ctx context.Context, erasures []history.Erasure) error {
 }
 
 func (a *Archive) eraseValues(ctx context.Context, erasures []history.Erasure) error {
-	if err := a.database.beginErasure(getWallTime()); err != nil {
+	if err := a.database.beginErasure(a.getTime()); err != nil {
 		return err
 	}
 	for _, erasure := range erasures {
@@ -96,11 +96,17 @@ func (a *Archive) ExchangeErasureState(request history.ErasureState) (history.Er
 
 // ScanValues returns one value of each record, from which the administrator can tell its key.
 func (a *Archive) ScanValues(ctx context.Context, query history.ScanQuery) (history.ScanPage, error) {
+	if !query.ReadSince.IsZero() {
+		if query.Cursor == nil {
+			a.waitForSubjects(ctx, []history.Subject{{Index: history.ReadsByClient}})
+		}
+		return a.database.scanReadRecords(query, a.findFirstDay(query.ReadSince), a.getTime())
+	}
 	if query.BeginsErasure {
 		// The waits let the scan find a write that has just failed, so that the erasure also excludes it on the servers.
 		a.waitForSubjects(ctx, []history.Subject{{Index: history.WritesByClient}})
 		clock.Sleep(ctx, pollInterval)
-		if err := a.database.beginErasure(getWallTime()); err != nil {
+		if err := a.database.beginErasure(a.getTime()); err != nil {
 			return history.ScanPage{}, err
 		}
 	}
@@ -114,18 +120,21 @@ func (a *Archive) ListActivity(ctx context.Context, query history.ActivityQuery)
 	if query.Cursor == nil {
 		covered, isCurrent = a.waitForSubjects(ctx, query.Subjects)
 	}
-	a.mutex.Lock()
-	firstDay := slices.MaxFunc([]time.Time{a.coverage.since, query.Since}, time.Time.Compare)
-	a.mutex.Unlock()
-	activity, err := a.database.readActivity(query, firstDay, getWallTime())
+	activity, err := a.database.readActivity(query, a.findFirstDay(query.Since), a.getTime())
 	activity.Covered = covered
 	activity.IsCurrent = isCurrent
 	return activity, err
 }
 
+func (a *Archive) findFirstDay(since time.Time) time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.MaxFunc([]time.Time{a.coverage.since, since}, time.Time.Compare)
+}
+
 // waitForSubjects returns the periods that are covered for subjects once those reach the call, or after maxQueryDelay.
 func (a *Archive) waitForSubjects(ctx context.Context, subjects []history.Subject) (covered []history.Interval, isCurrent bool) {
-	calledAt := getWallTime()
+	calledAt := a.getTime()
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay)
 	defer cancel()
 	for !isCurrent && clock.Sleep(ctx, pollInterval) {
@@ -153,7 +162,7 @@ func (a *Archive) listPeriodsCoveredFor(subjects []history.Subject) []history.In
 		needsAllPartitions = needsAllPartitions || subject.Index != history.ReadsOfRecord || record.UnmarshalText([]byte(subject.Name)) != nil
 		partitions = append(partitions, clusterMap.GetPartition(record))
 	}
-	now := getWallTime()
+	now := a.getTime()
 	covered := []history.Interval{{To: now}}
 	for partition := range uint32(clusterMap.PartitionCount) {
 		if needsAllPartitions || slices.Contains(partitions, partition) {

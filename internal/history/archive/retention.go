@@ -15,7 +15,7 @@ import (
 
 // This file deletes the versions whose retention has passed.
 //
-// A Commit replaces every lower version, unless a recovery drops it. Lower versions can then be current again,
+// A Commit of a stored version replaces every lower one, unless a recovery drops it. Lower versions can then be current again,
 // or be written later. So a Commit from before the record's generation deletes nothing, unless its version is still
 // current. The versions that it leaves expire with a later Commit.
 
@@ -61,6 +61,11 @@ func (d database) deleteExpiredVersions(ctx context.Context, cutoff time.Time, r
 		id := decodeVersionKey(key[len(end)-1:])
 		mayBeDropped := decodeCommitEpoch(commits.Value()) < d.getGeneration(id.record)
 		expiries.Go(func() error {
+			if stored, err := d.readKey(encodeFactKey(id, factStored)); err != nil {
+				return err
+			} else if stored == nil { // Any client can send a Commit of any version.
+				return errors.Join(d.Delete(encodeFactKey(id, factCommitted), pebble.NoSync), d.Delete(key, pebble.NoSync))
+			}
 			if mayBeDropped {
 				current, err := readCurrent(ctx, id.record)
 				if err != nil {

@@ -35,14 +35,14 @@ type Service struct {
 func StartService(ctx context.Context, network Network, options Options) *Service {
 	s := &Service{
 		directory: options.Directory, health: newHealth(options.Logger), done: make(chan struct{}),
-		openError: errors.New("it has not opened yet"),
+		openError: errors.New("it waits for its disk, or for the servers' clocks"),
 	}
 	starting, endStart := context.WithTimeout(s.health.stopped, maxStartDelay)
 	go func() {
 		defer close(s.done)
 		defer s.health.recoverPanic()
 		for {
-			opened, err := openArchive(network, options, s.health)
+			opened, err := openArchive(ctx, network, options, s.health)
 			s.mutex.Lock()
 			s.archive, s.openError = opened, err
 			s.mutex.Unlock()

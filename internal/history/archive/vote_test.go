@@ -233,7 +233,7 @@ func TestReadIsConfirmedOnceByMoreThanTheLiars(t *testing.T) {
 	group := clusterMap.GetGroup(clusterMap.GetPartition(read.Record))
 	addReport := func(index uint16, entry wire.JournalEntry, expected bool) {
 		t.Helper()
-		if isConfirmed := votes.addAccessReport(clusterMap, clusterMap.Servers[index].ID, &entry); isConfirmed != expected {
+		if isConfirmed := votes.addAccessReport(clusterMap, clusterMap.Servers[index].ID, &entry, startTime); isConfirmed != expected {
 			t.Fatalf("the report %+v of server %d returned %t, expected %t", entry, index, isConfirmed, expected)
 		}
 	}

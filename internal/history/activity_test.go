@@ -1,0 +1,28 @@
+package history
+
+import (
+	"testing"
+	"time"
+)
+
+// 0.6 archive-11. Each event stands for the reads of the following ArchiveMergePeriod.
+func TestListedReadStandsOnlyForTheReadsOfOneMinute(t *testing.T) {
+	start := time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)
+	for delay, expectedCount := range map[time.Duration]int{time.Second: 1, 30 * time.Second: 1, 52 * time.Second: 2} {
+		events := []Event{{Index: ReadsByClient, Time: start}, {Index: ReadsByClient, Time: start.Add(delay)}}
+		if count := len(removeRepetitions(events)); count != expectedCount {
+			t.Errorf("two events that are %v apart are listed as %d, expected %d", delay, count, expectedCount)
+		}
+	}
+}
+
+// 0.6 archive-16.
+func TestCoverageOnAnotherClockCountsForNothing(t *testing.T) {
+	now := time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)
+	for offset, expected := range map[time.Duration]bool{-3 * time.Minute: false, -time.Second: true, time.Second: true, time.Hour: false} {
+		activity := Activity{Covered: []Interval{{To: now.Add(offset)}}, IsCurrent: true}
+		if agrees := activity.agreesWithClock(now, now); agrees != expected {
+			t.Errorf("agreesWithClock is %t at an offset of %v, expected %t", agrees, offset, expected)
+		}
+	}
+}
