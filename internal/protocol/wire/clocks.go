@@ -7,3 +7,5 @@ type Clocks struct {
 	// close only if they are from one run of one server.
 	MonotonicMicro uint64
 }
+
+func (k Kind) mayAskClocks() bool { return k.StartsWrite() || k == KindReadJournal }

@@ -137,9 +137,9 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.AsksListDigest = fields.contains(fieldAsksListDigest)
 		r.IsRoutine = fields.contains(fieldIsRoutine)
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
-		r.AsksClocks = r.Kind.StartsWrite() && fields.contains(fieldAsksClocks)
+		r.AsksClocks = r.Kind.mayAskClocks() && fields.contains(fieldAsksClocks)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
-		r.IsReplaced = !r.Kind.StartsWrite() && fields.contains(fieldIsReplaced)
+		r.IsReplaced = !r.Kind.mayAskClocks() && fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
 }
