@@ -18,7 +18,7 @@ import (
 )
 
 // bucketName has the index's format version. Another version's bucket is ignored.
-var bucketName = []byte("certificates/1")
+var bucketName = []byte("certificates/2")
 
 // errDamagedIndex means that the index cannot be used, and may be replaced.
 var errDamagedIndex = errors.New("the index of the issued certificates is unusable")
@@ -110,12 +110,18 @@ func (d Directory) runTransaction(database *bbolt.DB, step func(*Index) error) e
 		return err
 	}
 	defer transaction.Rollback() //nolint:errcheck // It fails after Commit.
+	isNew := transaction.Bucket(bucketName) == nil
 	bucket, err := transaction.CreateBucketIfNotExists(bucketName)
 	if err != nil {
 		return err
 	}
 	bucket.FillPercent = 0.9
 	index := &Index{directory: d, bucket: bucket}
+	if isNew {
+		if err := index.writeRecord(record{key: firstKey}, ""); err != nil {
+			return err
+		}
+	}
 	if err := step(index); err != nil || !index.hasChanged {
 		return err
 	}
@@ -141,7 +147,7 @@ func (d Directory) renewStamp() string {
 }
 
 func (x *Index) hasStamp(stamp string) bool {
-	return stamp != "" && string(x.bucket.Get([]byte(stampKey))) == stamp
+	return stamp != "" && x.getValue(stampKey) == stamp
 }
 
 // synchronize indexes the files that have appeared since the stamp, and forgets those that have disappeared.
@@ -186,7 +192,7 @@ func (x *Index) forgetFiles(fileNames []string) error {
 		records = append(records, record{key: unindexedPrefix + name})
 	}
 	for _, deleted := range records {
-		if err := x.bucket.Delete([]byte(deleted.key)); err != nil {
+		if err := x.deleteRecord(deleted.key); err != nil {
 			return err
 		}
 	}
@@ -198,7 +204,7 @@ func (x *Index) putRecords(records []record) error {
 	x.hasChanged = true
 	slices.SortFunc(records, func(a, b record) int { return strings.Compare(a.key, b.key) })
 	for _, added := range records {
-		if err := x.bucket.Put([]byte(added.key), []byte(added.value)); err != nil {
+		if err := x.putRecord(added); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -194,5 +195,26 @@ func BenchmarkFindAndAdd(b *testing.B) {
 			}
 			b.ReportMetric(buildDuration.Seconds(), "s/build")
 		})
+	}
+}
+
+// 0.6 reports-12
+func TestFlippedBitInTheIndexHidesNoCertificate(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(12, 6))
+	for number := range 40 {
+		certificate := f.signCertificate(fmt.Sprint("ward-", number), fmt.Sprint("site-", number%3))
+		f.copyCertificate(certificate, certificate.ID+"-"+certificate.Serial+fileExtension)
+	}
+	for range 60 {
+		f.check(os.RemoveAll(f.IndexPath))
+		f.expectIndexOfFiles()
+		data, err := os.ReadFile(f.IndexPath)
+		f.check(err)
+		// The text occurs in the keys of leaf and branch pages, and in the entries.
+		occurrences := regexp.MustCompile(`.(ward|site)-\d+`).FindAllIndex(data, -1)
+		occurrence := occurrences[random.IntN(len(occurrences))]
+		data[occurrence[0]+random.IntN(occurrence[1]-occurrence[0])] ^= 1 << random.IntN(8)
+		f.check(os.WriteFile(f.IndexPath, data, fileMode))
+		f.expectIndexOfFiles()
 	}
 }

@@ -1,7 +1,6 @@
 package issued
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -44,8 +43,6 @@ type Entry struct {
 	fileName string
 }
 
-type record struct{ key, value string }
-
 func newEntry(fileName string, certificate Certificate) Entry {
 	return Entry{certificate.ID, certificate.Site, certificate.Serial, certificate.KeyHash, fileName}
 }
@@ -64,17 +61,8 @@ func (e Entry) listRecords() []record {
 
 // getEntry decodes the first result of listRecords. Like bbolt, it panics if the index is damaged.
 func (x *Index) getEntry(fileName string) Entry {
-	fields := strings.SplitN(string(x.bucket.Get([]byte(filePrefix+fileName))), separator, 4)
+	fields := strings.SplitN(x.getValue(filePrefix+fileName), separator, 4)
 	return Entry{fields[0], fields[1], fields[2], pki.KeyHash([]byte(fields[3])), fileName}
-}
-
-// listSuffixes returns, in ascending order, the rest of each key that starts with prefix.
-func (x *Index) listSuffixes(prefix string) (suffixes []string) {
-	cursor, start := x.bucket.Cursor(), []byte(prefix)
-	for key, _ := cursor.Seek(start); bytes.HasPrefix(key, start); key, _ = cursor.Next() {
-		suffixes = append(suffixes, string(key[len(prefix):]))
-	}
-	return suffixes
 }
 
 func (x *Index) readUnindexedFiles() error {
@@ -114,11 +102,10 @@ func (x *Index) FindBySite(site string) []Entry { return x.findByTerm(sitePrefix
 
 // ListSites returns the distinct sites of all certificates, in ascending order.
 func (x *Index) ListSites() (sites []string) {
-	cursor := x.bucket.Cursor()
-	for key, _ := cursor.Seek([]byte(sitePrefix)); bytes.HasPrefix(key, []byte(sitePrefix)); {
-		term, _, _ := strings.Cut(string(key), separator)
+	for key := x.findRecord(sitePrefix).key; strings.HasPrefix(key, sitePrefix); {
+		term, _, _ := strings.Cut(key, separator)
 		sites = append(sites, term[len(sitePrefix):])
-		key, _ = cursor.Seek([]byte(term + "\x01")) // skips the other keys of the site
+		key = x.findRecord(term + "\x01").key // skips the other keys of the site
 	}
 	for _, certificate := range x.unindexed {
 		sites = append(sites, certificate.Site)
