@@ -19,6 +19,8 @@ const (
 	MaxReportAge = 100 * time.Millisecond
 	// baseRoundTripRiseTime is the time in which the shortest round trip follows a change to a longer route.
 	baseRoundTripRiseTime = 2 * time.Minute
+	// backlogQueryDelay is the queueing delay above which lookups ask whether the server has a backlog.
+	backlogQueryDelay = 50 * time.Millisecond
 )
 
 // Health is a snapshot of a Peer. Its times are values of the Peer's clock.
@@ -50,6 +52,7 @@ type healthEstimator struct {
 
 	// queueingDelay is the excess over baseRoundTrip of the sample at sampledAt.
 	queueingDelay, sampledAt time.Duration
+	hasBacklog               bool // wire.Reply.HasBacklog of that sample
 	// These describe the current run of samples far below the averages.
 	lowSampleCount int
 	lowSince       time.Duration

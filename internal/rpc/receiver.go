@@ -47,7 +47,7 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 			isExpected = reply.Status == wire.StatusOK && r.acceptFollowUpLocked(now, c)
 		} else if isExpected = reply.Kind == c.kind && c.state != callAnswered; isExpected {
 			r.downlink.recordValue(c.queuedAt, len(reply.Value))
-			r.acceptReplyLocked(now, c)
+			r.acceptReplyLocked(now, c, reply)
 		}
 	}
 	if isExpected {
@@ -80,7 +80,7 @@ func (r receiver) acceptFollowUpLocked(now time.Duration, c *call) bool {
 	return true
 }
 
-func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
+func (r receiver) acceptReplyLocked(now time.Duration, c *call, reply *wire.Reply) {
 	r.health.recordReply(now)
 	if c.largeBytes > 0 && !r.hasEarlierUploadLocked(c) {
 		r.uploadSilentSince, r.hasAbortedUpload = now, false
@@ -88,6 +88,7 @@ func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 	// A call that was queued after its reply arrived can match only if the server guessed its ID.
 	if IsLookup(c.kind) && c.queuedAt < now {
 		r.health.recordRoundTrip(now, now-c.queuedAt)
+		r.health.hasBacklog = reply.HasBacklog
 	}
 	if c.window <= 0 {
 		r.setStateLocked(c, callFree)

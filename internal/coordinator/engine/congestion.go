@@ -67,10 +67,14 @@ func (e *execution) isCongested(now time.Duration) bool {
 
 // getOvertakingBytes returns the size of the finished read's value if that has queued beside an upload, and otherwise 0.
 func (e *execution) getOvertakingBytes(now time.Duration) int {
-	if e.overtakingDueAt == 0 || now < e.overtakingDueAt+overtakingDelay {
+	if e.overtakingSince == 0 {
 		return 0
 	}
-	return len(e.read.Result().Value)
+	result := e.read.Result()
+	if now-e.overtakingSince < time.Duration(result.Rounds)*e.overtakingRoundTrip+overtakingDelay {
+		return 0
+	}
+	return len(result.Value)
 }
 
 // isHeldBackLocked exempts a Store, because its write has already used the servers for a round.

@@ -112,7 +112,8 @@ func TestOnlyOverBSlowMembersLimitAClient(t *testing.T) {
 		f := newFixture(t, DefaultLimits)
 		// The Store needs seven replies, and so ends just after the slow members have answered the read.
 		for member, link := range f.links {
-			link.alter = func(request *wire.Request, _ *wire.Reply) time.Duration {
+			link.alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
+				reply.HasBacklog = true
 				if member < slowCount || request.Kind == wire.KindStore {
 					return 2 * congestionDelay
 				}
@@ -123,5 +124,32 @@ func TestOnlyOverBSlowMembersLimitAClient(t *testing.T) {
 		requireEqual(t, "error", f.waitFor(f.startWrite(DefaultTimeout)), nil)
 		requireEqual(t, "whether the window applies", f.scheduler.window.isFull(f.now, minWindowSize), expected)
 		requireEqual(t, "whether it applies after its lifetime", f.scheduler.window.isFull(f.now+windowLifetime, DefaultLimits.SlotCount), false)
+	}
+}
+
+// s1core-1
+func TestLongerRouteFailsNoCall(t *testing.T) {
+	for _, rise := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
+		f := newFixture(t, DefaultLimits)
+		var addedDelay time.Duration
+		for member, link := range f.links {
+			link.alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
+				reply.HasBacklog = member < 2 // b members lie
+				return addedDelay
+			}
+		}
+		const callCount = 2500
+		var results callResults
+		for number := range callCount {
+			if number == 200 {
+				addedDelay = rise
+			}
+			f.startCall(number, DefaultTimeout, &results)
+			f.runFor(10 * time.Millisecond)
+		}
+		f.runFor(DefaultTimeout)
+		if count := len(results.reads) + len(results.hotReads) + len(results.writes); count != callCount {
+			t.Errorf("after a rise of %v, %d of %d calls succeeded", rise, count, callCount)
+		}
 	}
 }

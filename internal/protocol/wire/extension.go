@@ -26,6 +26,8 @@ const (
 
 	// fieldAsksClocks shares a bit that only a Store uses, which servers of earlier releases ignore in other requests.
 	fieldAsksClocks = fieldIsReplaced
+	// fieldAsksBacklog shares a bit that only a List uses, for the same reason.
+	fieldAsksBacklog = fieldAsksListDigest
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -40,6 +42,7 @@ const (
 	fieldWriteRate
 	fieldHasReaders
 	fieldClocks
+	fieldHasBacklog
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -66,6 +69,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.IsRoutine, fieldIsRoutine)
 	fields.addIf(r.AsksTermChanges, fieldAsksTermChanges)
 	fields.addIf(r.AsksClocks, fieldAsksClocks)
+	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
 	return fields
 }
 
@@ -83,6 +87,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.WriteRate != 0, fieldWriteRate)
 	fields.addIf(r.HasReaders, fieldHasReaders)
 	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
+	fields.addIf(r.HasBacklog, fieldHasBacklog)
 	return fields
 }
 
@@ -134,7 +139,8 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
-		r.AsksListDigest = fields.contains(fieldAsksListDigest)
+		r.AsksListDigest = !r.Kind.IsLookup() && fields.contains(fieldAsksListDigest)
+		r.AsksBacklog = r.Kind.IsLookup() && fields.contains(fieldAsksBacklog)
 		r.IsRoutine = fields.contains(fieldIsRoutine)
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
 		r.AsksClocks = r.Kind.mayAskClocks() && fields.contains(fieldAsksClocks)
@@ -171,6 +177,7 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)
 		r.HasReaders = fields.contains(fieldHasReaders)
+		r.HasBacklog = fields.contains(fieldHasBacklog)
 		r.HasPage = fields.contains(fieldHasPage)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}

@@ -78,6 +78,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	}
 	numbered := *request
 	numbered.ID, numbered.Deadline = attempt.ID, min(attempt.Deadline-now, datagram.MaxMessageAge)
+	numbered.AsksBacklog = attempt.AsksBacklog
 	if now >= r.reportsMutedUntil {
 		numbered.QueueingDelay = attempt.QueueingDelay
 	}

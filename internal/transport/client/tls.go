@@ -140,6 +140,7 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	t.firstID, t.lastID = min(cmp.Or(t.firstID, attempt.ID), attempt.ID), max(t.lastID, attempt.ID)
 	numbered := *request
 	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
+	numbered.AsksBacklog = attempt.AsksBacklog
 	numbered.Deadline = t.serverClock.ConvertDeadline(attempt.Deadline)
 	if request.Kind != wire.KindCommit {
 		t.expectReply(request)

@@ -80,6 +80,7 @@ type pipeline struct {
 	goroutines     sync.WaitGroup
 	Admission      *admission.Controller
 	Counters       Counters
+	backlog        backlogMeter
 	warnings       rate.Sometimes // remote hosts must not be able to fill the log
 
 	delayedCount            atomic.Int32 // requests that wait for their timers

@@ -14,7 +14,7 @@ import (
 )
 
 // vectorLength is the most datagrams in one system call.
-const vectorLength = 32
+const vectorLength = MaxBatchCount
 
 // rawSocket performs non-blocking system calls. They bypass the scheduler's
 // system call accounting, which wakes its monitor thread in an idle process.

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// MaxBatchCount is the most datagrams of one read. A read that returns fewer has emptied the socket, on Linux.
+const MaxBatchCount = 32
+
 // BatchHandler takes the datagrams of one goroutine.
 type BatchHandler interface {
 	// HandleDatagram must not retain data.
