@@ -37,3 +37,19 @@ The limit of this design is a fleet in which two calls for each client already o
 | | With | 11,033 | 682 | 1,367 | 211 |
 
 The window, the exemption of Stores and the order of the queue were not timed apart. `TestOverloadedServersCompleteWritesAndAnswerReadsQuickly` completes no write without the window.
+
+## A queue or a longer route
+
+Delay alone [cannot tell](bugs/longer-route-refuses-most-calls.md) other clients' queue from a longer route. So a member's delay counts only if its reply says that it has a backlog:
+every read of its datagram socket has been full for 50 ms, at some time in the last 200 ms. A lookup asks for that flag once the client's latest sample shows 50 ms of queueing.
+Both conditions must hold at b+1 members, so liars cannot limit a client. The request's bit is one that earlier servers ignore in a lookup, and they are never taken for overloaded.
+
+The window therefore does not react to a queue on a server's link, to servers that get all their load over TLS, or to servers on other systems than Linux.
+
+The scenario above ran with ten servers on one core and the load on four shared ones, for 15 s of warm-up and 10 s measured, with the two clients alternating.
+In half of the runs the load fell behind its schedule by a median of 0.5 to 2.9 s, and both clients then collapsed to TLS. The comparison is therefore rough.
+
+| Signal | Writes/s at 8,000 and 10,000 calls/s, load on schedule | Load behind its schedule |
+|---|---|---|
+| Delay alone | 220; 204 | 42, 49; 0 |
+| Delay and backlog | 223, 185; 229 | 5; 5 |

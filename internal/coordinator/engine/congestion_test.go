@@ -153,3 +153,36 @@ func TestLongerRouteFailsNoCall(t *testing.T) {
 		}
 	}
 }
+
+// s1core-1
+func TestSecondRoundBesideAnUploadIsNoQueueing(t *testing.T) {
+	for fetchDelay, expected := range map[time.Duration]bool{0: false, 2 * overtakingDelay: true} {
+		f := newFixture(t, DefaultLimits)
+		for _, link := range f.links {
+			link.roundTrip = 100 * time.Millisecond
+		}
+		for range 30 { // The base round trips converge.
+			f.requireValue(f.startRead(DefaultTimeout), "old")
+			f.runFor(time.Minute)
+		}
+		f.setValue(make([]byte, wire.MaxSmallValueBytes))
+		f.alterAllLinks(func(request *wire.Request, reply *wire.Reply) time.Duration {
+			switch request.Kind {
+			case wire.KindStore:
+				return dropReply
+			case wire.KindFetch:
+				reply.Versions, reply.ValueVersion, reply.Value = []wire.Version{f.version}, f.version, f.value
+				return fetchDelay
+			}
+			reply.ValueVersion, reply.Value = wire.Version{}, nil
+			return 0
+		})
+		upload := &register.StoreOptions{Version: wire.Version{Counter: 100}, Value: make([]byte, 2*wire.MaxSmallValueBytes)}
+		f.startOperation(&testOperation{Operation: Operation{Record: newRecordID(1), Store: upload}}, DefaultTimeout)
+		f.runFor(10 * time.Millisecond)
+		read := f.startRead(DefaultTimeout)
+		f.requireValue(read, string(f.value))
+		requireEqual(t, "number of rounds", read.ReadResult.Rounds, 2)
+		requireEqual(t, "whether the window applies", f.scheduler.window.isFull(f.now, DefaultLimits.SlotCount), expected)
+	}
+}
