@@ -4,7 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"pickett.example/maskstore/internal/repair/agent"
 )
+
+// listMissedServers returns the IDs of the reachable ones of servers that the agent with this report does not reach.
+// An agent with an outdated map does not list the servers that were added since, not even as unreachable.
+func listMissedServers(report agent.Report, servers []Server) (ids []string) {
+	for _, server := range servers {
+		isOmitted := report.Reached != nil && !slices.Contains(report.Reached, server.ID)
+		isMissed := isOmitted || slices.Contains(report.Unreachable, server.ID)
+		if isMissed && server.State != StateUnreachable {
+			ids = append(ids, server.ID)
+		}
+	}
+	return ids
+}
 
 // checkAgents returns an error unless, for each of servers, one of agents could activate it after a restart.
 func (r *Report) checkAgents(agents []Agent, servers []Server) error {

@@ -71,10 +71,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	for index, found := range findings {
 		agents[index].Release = found.Release
 		agents[index].ArchiveError = found.ArchiveError
-		agents[index].MissedServers = slices.DeleteFunc(found.Unreachable, func(id string) bool {
-			serverIndex, isMember := clusterMap.FindServer(id)
-			return !isMember || servers[serverIndex].State == StateUnreachable
-		})
+		agents[index].MissedServers = listMissedServers(found, servers)
 	}
 	report.RepairAgents = agents
 	report.ExpiringCertificates = findExpiringCertificates(options.Identity, servers, time.Now())

@@ -18,6 +18,8 @@ type Report struct {
 	Backlog map[string]int `json:"backlog,omitempty"`
 	// Unreachable holds the IDs of the servers whose last poll failed or showed another map. The agent cannot activate them.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Reached holds the IDs of the other servers of the agent's map. It is nil from an agent of an earlier release.
+	Reached []string `json:"reached,omitzero"`
 	// ArchiveError says why the agent's archive may lack versions or values.
 	ArchiveError string `json:"archive_error,omitempty"`
 }
@@ -43,12 +45,15 @@ type Statistics struct {
 func (a *Agent) GetReport() Report {
 	report := Report{Suspects: a.detector.ListSuspects(), Lagging: a.detector.ListLaggingServers(), Undecided: []UndecidedRecord{}}
 	report.Backlog = map[string]int{}
+	report.Reached = []string{}
 	var records []wire.RecordID
 	abstainers := map[wire.RecordID][]string{}
 	for _, server := range remote.GetServers(a.env.Store().Map()) {
 		watch := a.getWatch(server.ID)
 		if watch.status == nil || watch.mapID != a.env.Store().Map().ID() {
 			report.Unreachable = append(report.Unreachable, server.ID)
+		} else {
+			report.Reached = append(report.Reached, server.ID)
 		}
 		if watch.status == nil {
 			continue
