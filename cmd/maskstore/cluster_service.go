@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,7 +51,7 @@ shows that the cluster was activated before, it declares no server complete.`,
 }
 
 func newClusterReconcileCommand() *cobra.Command {
-	return addAdministration(&cobra.Command{
+	command := addAdministration(&cobra.Command{
 		Use:   "reconcile",
 		Short: "Replace two maps of one epoch with a single map",
 		Long: `Replace two maps of one epoch, which two copies of the administrator's directory have signed.
@@ -60,6 +61,29 @@ before that epoch, so apply the intended inventory again afterwards. Every serve
 the cluster answers nothing for a few seconds. If all servers have one map, nothing changes.`,
 		Args: cobra.NoArgs,
 	}, runReconcile)
+	command.Flags().String("inventory", "", "also ask the new servers in this CSV `FILE` for their maps")
+	command.Flags().String("other-secrets", "", "add the value keys in the other copy's secrets `FILE` to this copy's")
+	return command
+}
+
+// addOtherValueKeys does nothing if --other-secrets is not set. This copy's own keys stay the newest.
+func (a *administration) addOtherValueKeys() error {
+	flag := a.command.Flag("other-secrets")
+	if !flag.Changed {
+		return nil
+	}
+	text, err := os.ReadFile(flag.Value.String())
+	if err != nil {
+		return err
+	}
+	keyring, err := a.configuration.LoadKeyring(a.Store().Map())
+	if err != nil {
+		return err
+	}
+	if err := keyring.AddValueKeys(text); err != nil {
+		return fmt.Errorf("add the value keys of %s: %w", flag.Value, err)
+	}
+	return nil
 }
 
 func runReconcile(a *administration, _ []string) error {
@@ -68,14 +92,24 @@ func runReconcile(a *administration, _ []string) error {
 		return err
 	}
 	defer unlock() //nolint:errcheck // The process ends, which releases the lock too.
+	target, err := a.loadInventory()
+	if err != nil {
+		return err
+	}
+	if err := a.addOtherValueKeys(); err != nil {
+		return err
+	}
 	secrets, err := envelope.LoadSecrets(a.configuration.SecretsFile)
 	if err != nil {
 		return err
 	}
 	wasForked, err := membership.Reconcile(a, authority.Key(), func(keyIDs ...[]byte) ([]byte, error) {
 		newest, err := provision.SelectNewestKey(secrets, keyIDs...)
-		return newest[:], err
-	})
+		if err != nil {
+			return nil, fmt.Errorf("%w, or pass the other copy's file with --other-secrets", err)
+		}
+		return newest[:], nil
+	}, target...)
 	if err != nil {
 		return err
 	}

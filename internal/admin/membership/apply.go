@@ -330,7 +330,11 @@ func requireWriteQuorums(clusterMap *cluster.Map, servers []cluster.Server, hasC
 func (c *change) contactServers(servers []cluster.Server, requirement string) error {
 	return c.retryContact(func() error {
 		var unreachable []cluster.Server
-		for index, reply := range c.replicator.ExchangeMaps(servers) {
+		replies := c.replicator.ExchangeMaps(servers)
+		if len(findForks(c.env, c.env.Store().Map(), servers, replies)) > 0 {
+			return fmt.Errorf("%w, with --inventory and this inventory", cluster.ErrFork)
+		}
+		for index, reply := range replies {
 			if !hasMap(reply, c.env.Store().Map()) {
 				unreachable = append(unreachable, servers[index])
 			}

@@ -50,9 +50,13 @@ func findForks(env remote.Environment, clusterMap *cluster.Map, servers []cluste
 // A member that a forked map lacks would count toward write quorums that the forked group never sees. So if the
 // memberships differ, the new map is suspended, and one more epoch follows once each of them is fenced.
 // Calling Reconcile again resumes an interrupted call.
-func Reconcile(env remote.Environment, signingKey ed25519.PrivateKey, selectKey func(keyIDs ...[]byte) ([]byte, error)) (bool, error) {
+//
+// The servers of target are asked too, because the other map may have reached only a server that it adds.
+func Reconcile(
+	env remote.Environment, signingKey ed25519.PrivateKey, selectKey func(keyIDs ...[]byte) ([]byte, error), target ...cluster.Server,
+) (bool, error) {
 	c := newChange(env, Options{SigningKey: signingKey})
-	wasForked, err := c.revertFork(selectKey)
+	wasForked, err := c.revertFork(selectKey, target)
 	if c.current = env.Store().Map(); err == nil && c.current.IsSuspended() {
 		wasForked, err = true, c.endSuspension()
 	}
@@ -63,8 +67,9 @@ func Reconcile(env remote.Environment, signingKey ed25519.PrivateKey, selectKey 
 }
 
 // revertFork publishes the reverting map, if some server shows another map of the current epoch.
-func (c *change) revertFork(selectKey func(keyIDs ...[]byte) ([]byte, error)) (wasForked bool, err error) {
+func (c *change) revertFork(selectKey func(keyIDs ...[]byte) ([]byte, error), target []cluster.Server) (wasForked bool, err error) {
 	servers := remote.GetServers(c.env.Store().Map())
+	servers = slices.Concat(servers, subtractServers(target, servers))
 	replies := c.replicator.ExchangeMaps(servers)
 	own := c.env.Store().Map()
 	forks := findForks(c.env, own, servers, replies)
