@@ -19,6 +19,12 @@ so files with names such as `client.crt` are read by every query.
 
 A rebuild takes most of a minute, which a quarantine cannot afford. A site's entry in the revocation list needs no certificate, so it is signed and sent first, and the keys follow.
 
+## Damage
+
+bbolt has no checksums in its data pages. Each value therefore starts with a checksum of its record and of the following key. A search verifies the record before
+its position and those that it returns, so it notices a damaged or skipped key. A checksum of the whole file would make every addition read all of it.
+The results below predate these checksums.
+
 ## Results
 
 Sixty server processes and the commands shared three busy cores of a 32-core virtual machine, with the files in memory. Times are CPU seconds of three runs, and single runs for the rest.

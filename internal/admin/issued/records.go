@@ -32,8 +32,8 @@ func (r record) encodeValue(nextKey string) []byte {
 func (x *Index) iterateRecords(start string) iter.Seq2[record, string] {
 	return func(yield func(record, string) bool) {
 		cursor := x.bucket.Cursor()
-		key, stored := cursor.Seek([]byte(start))
-		if key == nil {
+		var key, stored []byte
+		if found, _ := cursor.Seek([]byte(start)); found == nil {
 			key, stored = cursor.Last()
 		} else {
 			key, stored = cursor.Prev()

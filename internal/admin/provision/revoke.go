@@ -97,7 +97,8 @@ func (i *Issuer) isRevokedPermanently(server cluster.Server) bool {
 // A data directory belongs to one ID, so no new certificate could end that outage.
 // The previous groups of an unfinished change count too, because their write quorums admit the new members.
 func (i *Issuer) checkRemainingQuorums(selection Selection) error {
-	const advice = "revoke the servers with --serial, which allows new certificates, or run cert revoke with --accept-outage"
+	const advice = "revoke the servers with --serial, which allows new certificates, or run cert revoke with --accept-outage " +
+		"and then restore a backup into a new cluster, because this one can neither be recovered nor change its members"
 	clusterMap := i.store.Map()
 	if err := i.checkGroups(selection, clusterMap.Servers, clusterMap.GetGroup); err != nil {
 		return fmt.Errorf("nothing was revoked, because %w; %s", err, advice)

@@ -1,0 +1,47 @@
+package provision_test
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// 0.6 cluster-9
+func TestKnownBugGroupWithoutAWriteQuorumCannotDropRevokedMembers(t *testing.T) {
+	knownbug.ExpectFailure(t, "cluster-9", "has no write quorum", func(t *testing.T) {
+		c := startWithSpareSites(t)
+		c.putRecord("key")
+		servers := c.Map().Servers
+		c.runCommand(0, "cert", "revoke", servers[0].ID, servers[1].ID, "--accept-outage")
+		c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[2:]), "--keep-clients", servers[0].Site)
+		c.putRecord("key")
+	})
+}
+
+// 0.6 listed-13
+func TestKnownBugRevokedAgentMarksTheDiskOfAServerThatMissedTheRevocation(t *testing.T) {
+	knownbug.ExpectFailure(t, "listed-13", "the revoked agent made [0-9]+ partitions incomplete", func(t *testing.T) {
+		c := startClusterWithBallots(t)
+		configPath := c.revokeWhileServerIsDown("repair")
+		mark := &wire.MarkStaleDisk{BootID: c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID}
+		_, _ = c.sendRequest(configPath, 0, wire.Request{Kind: mark.Kind(), Command: mark}) // A refusal is correct.
+		if count := c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.Server.IncompleteCount; count > 0 {
+			t.Errorf("the revoked agent made %d partitions incomplete, expected 0", count)
+		}
+	})
+}
+
+// 0.6 listed-15
+func TestKnownBugRestoredDirectoryLeavesARemovedSiteUnrevoked(t *testing.T) {
+	knownbug.ExpectFailure(t, "listed-15", "the workstation of the removed site still reads", func(t *testing.T) {
+		c := startWithSpareSites(t)
+		c.putRecord("key")
+		restoredFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
+		configPath := c.createWorkstation("ward")
+		c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(c.Map().Servers[1:]), restoredFlag)
+		if c.newCommand(t.Context(), "get", "key", "--config", configPath, "--timeout", waitTimeout.String()).Run() == nil {
+			t.Error("the workstation of the removed site still reads")
+		}
+	})
+}
