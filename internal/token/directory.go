@@ -50,24 +50,39 @@ func ValidateName(name string) error {
 }
 
 // readDirectory returns the tokens of all valid files, and the errors of the others. A missing directory is empty.
-func readDirectory(directory string) (tokens []Token, err error) {
+// invalidTokens have no scope, and are those whose hash an invalid file contains.
+func readDirectory(directory string) (tokens, invalidTokens []Token, err error) {
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	for _, entry := range entries {
 		name, hasSuffix := strings.CutSuffix(entry.Name(), fileSuffix)
 		if !hasSuffix || ValidateName(name) != nil { // such as an editor's backup, which must not outlive a revocation
 			continue
 		}
-		token, fileErr := readScopedFile(filepath.Join(directory, entry.Name()), name)
+		path := filepath.Join(directory, entry.Name())
+		token, fileErr := readScopedFile(path, name)
 		if fileErr == nil {
 			tokens = append(tokens, token)
 		} else if !errors.Is(fileErr, fs.ErrNotExist) {
+			invalidTokens = append(invalidTokens, readInvalidFile(path, name)...)
 			err = errors.Join(err, fileErr)
 		}
 	}
-	return tokens, err
+	return tokens, invalidTokens, err
+}
+
+var digestPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}`)
+
+// readInvalidFile returns a token without a scope for each hash in a file that may not even be TOML.
+func readInvalidFile(path, name string) (tokens []Token) {
+	content, _ := os.ReadFile(path) // readScopedFile has reported any error
+	for _, text := range digestPattern.FindAllString(string(content), -1) {
+		hash, _ := hex.DecodeString(text) // digestPattern matches only valid input
+		tokens = append(tokens, Token{Name: name, Path: path, digest: digest(hash)})
+	}
+	return tokens
 }
 
 func readScopedFile(path, name string) (Token, error) {

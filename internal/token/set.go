@@ -8,7 +8,6 @@ import (
 	"iter"
 	"maps"
 	"reflect"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -42,9 +41,9 @@ func (s *Set) Reload(time.Time) (changed bool, err error) {
 	if _, isUnreadable := errors.AsType[*fs.PathError](err); !isUnreadable {
 		s.unscoped = unscoped
 	}
-	scoped, directoryErr := readDirectory(GetDirectory(s.tokenFile))
+	tokens, directoryErr := mergeDirectory(s.unscoped, GetDirectory(s.tokenFile))
 	byDigest := map[digest]*Token{}
-	for _, token := range slices.Concat(s.unscoped, scoped) { // A scope also binds a secret that is in tokenFile.
+	for _, token := range tokens {
 		byDigest[token.digest] = &token
 	}
 	previous := s.byDigest.Swap(&byDigest)

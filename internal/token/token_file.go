@@ -61,11 +61,13 @@ func readTokenFile(path string) (tokens []Token, err error) {
 	return tokens, err
 }
 
-// revokeLines overwrites the secret of each line that has the name with a comment. Replacing the file instead
+// revokeLines overwrites the secret of each line whose hash is in isRevoked with a comment. Replacing the file instead
 // would give it to the account of the command, such as root, and a gateway that cannot read it keeps its tokens.
-func revokeLines(path, name string) (wasFound bool, err error) {
+func revokeLines(path string, isRevoked map[digest]bool) (wasFound bool, err error) {
 	lines, err := readLines(path)
-	lines = slices.DeleteFunc(lines, func(l line) bool { return l.name != name || len(l.secret) < minSecretBytes })
+	lines = slices.DeleteFunc(lines, func(l line) bool {
+		return !isRevoked[sha256.Sum256([]byte(l.secret))] || len(l.secret) < minSecretBytes
+	})
 	if len(lines) == 0 {
 		return false, err
 	}

@@ -1,6 +1,8 @@
 package token
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -141,6 +143,44 @@ func TestOtherFilesDoNotBlockARevocation(t *testing.T) {
 	requireNoError(t, os.Remove(set.tokenFile))
 	checkName(t, set, secret, "")
 	checkName(t, set, firstSecret, defaultName)
+}
+
+// writeScopedFile defines the token called name, with secret and one rule.
+func writeScopedFile(t *testing.T, set *Set, name, secret, rule string) {
+	t.Helper()
+	content := fmt.Sprintf("format = 1\nsha256 = '%x'\nallow = ['%s']\n", sha256.Sum256([]byte(secret)), rule)
+	writeFile(t, filepath.Join(GetDirectory(set.tokenFile), name+fileSuffix), content)
+}
+
+// s1client-6
+func TestScopedSecretWithASecondDefinitionIsRefused(t *testing.T) {
+	for _, rule := range []string{"read:Patient/7/**", "read:Patient/7*", "'"} {
+		set := loadTestSet(t)
+		writeScopedFile(t, set, "pharmacy", firstSecret, rule)
+		checkName(t, set, firstSecret, "")
+		checkName(t, set, secondSecret, "ward 7")
+		_, err := LoadSet(set.tokenFile)
+		requireError(t, err, "pharmacy.toml")
+
+		writeFile(t, set.tokenFile, "")
+		writeScopedFile(t, set, "copy", firstSecret, "read:**")
+		checkName(t, set, firstSecret, "")
+	}
+}
+
+// s1client-6
+func TestRevokeRemovesEveryDefinitionOfTheSecret(t *testing.T) {
+	for _, name := range []string{"pharmacy", "invalid", "first", "second"} {
+		set := loadTestSet(t)
+		writeFile(t, set.tokenFile, firstSecret+" first\n"+firstSecret+" second\n"+secondSecret+" other\n")
+		writeScopedFile(t, set, "pharmacy", firstSecret, "read:Patient/7/**")
+		writeScopedFile(t, set, "invalid", firstSecret, "read:Patient/7*")
+		requireNoError(t, Revoke(set.tokenFile, name))
+		checkName(t, set, firstSecret, "")
+		if tokens, err := List(set.tokenFile); len(tokens) != 1 || tokens[0].Name != "other" || err != nil {
+			t.Errorf("after the revocation of %s, List returned %v and %v, expected only the token \"other\"", name, tokens, err)
+		}
+	}
 }
 
 func TestStoredFormat(t *testing.T) {
