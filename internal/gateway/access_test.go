@@ -146,6 +146,18 @@ func TestTokenRevokedDuringAnOutageReadsAndWritesNothing(t *testing.T) {
 	}
 }
 
+// s1client-16
+func TestWriteOfATokenWhoseNameIsNoActorIsRefused(t *testing.T) {
+	for _, name := range []string{"phar\u00admacy", strings.Repeat("n", 300)} {
+		f := newFixture(t)
+		requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" "+name+"\n"), 0o600))
+		f.reloadTokens()
+		for _, headers := range [][]string{nil, {actorHeader, "nurse"}} {
+			requireProblem(t, f.send(http.MethodPut, recordsPrefix+"key", strings.NewReader("1"), headers...), 400, "invalid_request")
+		}
+	}
+}
+
 func TestActorThatExceedsItsLimitWithTheTokensNameIsRefused(t *testing.T) {
 	f := newFixture(t)
 	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" "+strings.Repeat("n", 84)+"\n"), 0o600))

@@ -21,16 +21,15 @@ const (
 // parseActor prefixes the token's name, so that no program can write under another's.
 func (c *call) parseActor() (string, *problem) {
 	values := c.request.Header.Values(actorHeader)
-	if len(values) == 0 {
-		return c.client, nil
+	actor := c.client
+	if len(values) > 0 {
+		if len(values) > 1 || len(values[0]) > maxActorHeaderBytes || records.ValidateActor(values[0]) != nil {
+			return "", problemInvalidRequest.withDetail("expected one %s of at most %d bytes of printable UTF-8", actorHeader, maxActorHeaderBytes)
+		}
+		actor += ":" + values[0]
 	}
-	if len(values) > 1 || len(values[0]) > maxActorHeaderBytes || records.ValidateActor(values[0]) != nil {
-		return "", problemInvalidRequest.withDetail("expected one %s of at most %d bytes of printable UTF-8", actorHeader, maxActorHeaderBytes)
-	}
-	actor := c.client + ":" + values[0]
-	if len(actor) > records.MaxActorBytes { // Only a name in token_file can be that long.
-		return "", problemInvalidRequest.withDetail("the token's name and %s have %d bytes, expected at most %d",
-			actorHeader, len(actor), records.MaxActorBytes)
+	if err := records.ValidateActor(actor); err != nil { // Only a name in token_file can cause this.
+		return "", problemInvalidRequest.withDetail("the token's name in token_file and %s make an %v", actorHeader, err)
 	}
 	return actor, nil
 }
