@@ -43,8 +43,8 @@ Seven cases pass. [The manual](../docs/guarantees.md#limits-of-the-fault-model) 
 
 - **The case.** A proxy that is configured to decode and normalize paths turns the key `a/../b` into `b`. The caller sends no `Maskstore-Key`.
 - **The twin.** A request for `b`, which has the same bytes.
-- **Refusing both** means requiring `Maskstore-Key` on every request. Refusing only unencoded slashes would reveal a decoding proxy at its first request,
-  but breaks every program that follows the manual's `Patient/1042/AllergyIntolerance`. A proxy that alters requests is a faulty part of the caller, and callers are trusted.
+- **Refusing both** means requiring `Maskstore-Key` on every request. The gateway [refuses only unencoded slashes](bugs/proxy-normalizes-key.md) from an evident proxy,
+  which reveals a decoding one at its first key with a slash. A proxy that alters requests is a faulty part of the caller, and callers are trusted.
 - **Test:** `TestKeyThatAProxyNormalizedIsNotAbsent`.
 
 ## KB14: an old export with later dates

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"path"
 	"strings"
@@ -18,5 +19,27 @@ func TestKeyHeaderRevealsANormalizedPath(t *testing.T) {
 				t.Errorf("%s of the unchanged key %q has status %d, expected success", method, key, status)
 			}
 		}
+	}
+}
+
+// gateway-13
+func TestProxiedRequestNeedsEvidenceThatItsKeyIsUnchanged(t *testing.T) {
+	f := newFixture(t)
+	f.putRecord("a%2F%2Fb", "first")
+	f.putRecord("a%2Fb", "second")
+	for _, header := range []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"} {
+		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
+			requireProblem(t, f.send(method, path.Clean(recordsPrefix+"a//b"), strings.NewReader("value"), header, "proxy"), 400, "invalid_key")
+		}
+		if body := f.send(http.MethodGet, recordsPrefix+"a%2F%2Fb", nil, header, "proxy").Body.String(); body != "first" {
+			t.Errorf("the encoded key with %s has the response %q, expected its value", header, body)
+		}
+		if body := f.send(http.MethodGet, recordsPrefix+"a/b", nil, header, "proxy", keyHeader, "a%2Fb").Body.String(); body != "second" {
+			t.Errorf("the repeated key with %s has the response %q, expected its value", header, body)
+		}
+	}
+	request := httptest.NewRequest(http.MethodGet, recordsPrefix+"a/b", nil)
+	if request.ProtoMinor = 0; checkKey(request, "a/b") == nil {
+		t.Error("the unencoded key of an HTTP/1.0 request was accepted, expected a refusal")
 	}
 }

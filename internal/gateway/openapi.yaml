@@ -29,7 +29,9 @@ paths:
         schema: {type: string, minLength: 1}
       - name: Maskstore-Key
         in: header
-        description: The percent-encoded key again. If a proxy has changed the key in the path, the request gets 400.
+        description: >-
+          The percent-encoded key again. If a proxy has changed the key in the path, the request gets 400.
+          Behind a proxy, a key whose slashes are not percent-encoded needs this header.
         schema: {type: string}
     get:
       operationId: getRecord
