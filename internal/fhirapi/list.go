@@ -33,6 +33,8 @@ type List struct {
 	entriesByIdentity map[string][]*entry
 	entriesByName     map[fhir.Name][]*entry // see findEntriesByName
 	replacedVersions  []string               // see getVersionID
+	// medicationsByReference has each Medication by its served type and id.
+	medicationsByReference map[string]*entry
 }
 
 type entry struct {
@@ -92,6 +94,12 @@ func newList(name ListName, bundle *fhir.Bundle, record Record) (*List, error) {
 	}
 	l.replacedVersions = keepLatestVersions(bundle.GetExtensionValues(replacedVersionsURL))
 	l.assignIDs()
+	l.medicationsByReference = map[string]*entry{}
+	for _, e := range l.entries {
+		if e.resourceType == medicationType {
+			l.medicationsByReference[medicationType+"/"+e.id] = e
+		}
+	}
 	return l, nil
 }
 

@@ -147,7 +147,9 @@ func (r storedReferences) convertToStored(served string) string {
 func (r storedReferences) checkMedications(sent rawjson.Object) error {
 	for _, reference := range fhir.ListMedicationReferences(sent.Append(nil)) {
 		_, isKnown := r.byServedText[reference.Text]
-		isServed := r.list.convertToServed(r.entry, reference.Text) != ""
+		// A gateway has any number of base URLs, so only the id tells its absolute references from another server's.
+		_, isServedID := findList(medicationType, fhir.Reference{Name: reference.Target}.GetID())
+		isServed := isServedID || r.list.convertToServed(r.entry, reference.Text) != ""
 		if !isKnown && (isServed || reference.IsLocal || reference.IsRequired) {
 			return newError(ErrInvalidResource, "the reference %.128q is new, and an import could change the Medication that it names; "+
 				"use medicationCodeableConcept or a contained Medication", reference.Text)

@@ -27,16 +27,36 @@ func TestStoredReferenceDoesNotDependOnOtherEntries(t *testing.T) {
 	}
 }
 
-// 0.6 fhir-1
+// s1client-2
+func TestUpdateFailsAfterAChangeOfItsMedication(t *testing.T) {
+	compound := formatEntry("north", "Medication/1", `"ingredient":[{"itemReference":{"reference":"Medication/2"}}]`)
+	ingredient := formatEntry("north", "Medication/2", `"meta":{"versionId":"a"},"code":{"text":"1 mg"}`)
+	for change, expected := range map[[2]string]error{
+		{"1 mg", "5 mg"}: ErrVersionConflict,
+		{`"ingredient"`, `"amount":{},"ingredient"`}: ErrVersionConflict,
+		{`"versionId":"a"`, `"versionId":"b"`}:       nil,
+		{"insulin", "heparin"}:                       nil,
+	} {
+		record := newRecord(collidingEntries[0], collidingEntries[2], compound, ingredient)
+		served := getPrescription(t, record, 0)
+		record.Value = []byte(strings.Replace(string(record.Value), change[0], change[1], 1))
+		_, err := updateResource(t, &record, served, `"intent"`, `"dosageInstruction":[{"text":"4 tablets"}],"intent"`)
+		requireError(t, err, expected)
+	}
+}
+
+// 0.6 fhir-1, s1client-3
 func TestNewAbsoluteReferenceToAMedicationIsRefused(t *testing.T) {
 	const clientURL = "https://clinic.example/Medication/1"
 	record := newRecord(collidingEntries[3], `{"fullUrl":"`+clientURL+`",`+formatEntry("", "Medication/1", `"code":{"text":"a"}`)[1:])
+	servedID := prescriptions.formatID(medicationType, fhir.FormatFullURL("north", "Medication/1"))
 	for url, expected := range map[string]error{
-		fhir.FormatFullURL("north", "Medication/1"): ErrInvalidResource,
-		fhir.FormatFullURL("south", "Medication/1"): ErrInvalidResource,
-		ownBaseURL + "/Medication/1":                ErrInvalidResource,
-		clientURL:                                   ErrInvalidResource,
-		"https://formulary.example/Medication/1":    nil,
+		"https://gateway.example/fhir/Medication/" + servedID: ErrInvalidResource,
+		fhir.FormatFullURL("north", "Medication/1"):           ErrInvalidResource,
+		fhir.FormatFullURL("south", "Medication/1"):           ErrInvalidResource,
+		ownBaseURL + "/Medication/1":                          ErrInvalidResource,
+		clientURL:                                             ErrInvalidResource,
+		"https://formulary.example/Medication/1":              nil,
 	} {
 		body := strings.Replace(newPrescription, `CodeableConcept":{"text"`, `Reference":{"reference":"`+url+`","display"`, 1)
 		_, err := createResource(t, &record, body, url)

@@ -1,6 +1,10 @@
 package fhirapi
 
-import "slices"
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+)
 
 // A version is a hash of its resource, so it would return with an earlier resource that an import or a client of the
 // records puts back, and a late copy of an update would match it again. So the Bundle lists the versions that updates have replaced.
@@ -12,13 +16,37 @@ const (
 	maxReplacedVersionCount = 256
 )
 
-// getVersionID depends neither on the list's other entries nor on the white space, escapes and order of the entry's members.
+// getVersionID covers the content of the entry's Medications, because a dose that was edited for one strength must not be
+// stored for another. It depends on no other entry, nor on the white space, escapes and order of members.
 func (l *List) getVersionID(e *entry) string {
-	versionID := hashText(e.id+" "+e.stored.GetDescription().Digest.String(), hashDigitCount)
+	text := e.id + " " + e.stored.GetDescription().Digest.String()
+	for _, medication := range l.appendReachableMedications(nil, e) {
+		digest := medication.stored.GetDescription().Digest
+		text += " " + fhir.Digest{Content: digest.Content, Notation: digest.Notation}.String()
+	}
+	versionID := hashText(text, hashDigitCount)
 	for slices.Contains(l.replacedVersions, versionID) {
 		versionID = hashText(versionID, hashDigitCount)
 	}
 	return versionID
+}
+
+// appendReachableMedications appends the Medications that e references, and their ingredients, unless medications has them.
+func (l *List) appendReachableMedications(medications []*entry, e *entry) []*entry {
+	if len(l.medicationsByReference) == 0 {
+		return medications
+	}
+	replaceReferences(e.stored.GetResource(), func(reference string) string {
+		if name := fhir.ParseReference(reference).Name; name != "" && !name.IsMedication() {
+			return reference
+		}
+		target := l.medicationsByReference[l.convertToServed(e, reference)]
+		if target != nil && !slices.Contains(medications, target) {
+			medications = l.appendReachableMedications(append(medications, target), target)
+		}
+		return reference
+	})
+	return medications
 }
 
 func keepLatestVersions(versionIDs []string) []string {

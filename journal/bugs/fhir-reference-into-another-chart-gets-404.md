@@ -7,5 +7,7 @@
 - **Fix:** If the target has the list's own type and the list lacks it, the reference is served with its source's URL, which names the source's ID. A 404 now speaks only of one chart.
 - **Left:** A reference to another type, such as the `encounter` of the newborn's Observation, still gets 404. A request reads one list, which is all that its token may cover, and no record maps a source's IDs to charts.
   Import would have to store the target's chart with each reference, and rewrite it whenever the target arrives or moves.
+- **Rejected:** A search could read the chart's lists of the referenced types, and serve the source's URL for a target that they lack. That adds a read and an audit entry for each type,
+  and makes a resource's served form depend on the token's scope, which an update's comparison relies on. Answering every unknown ID with another status than 404 would misreport each removed resource.
 - **Tests:** `TestReferenceToAnEntryThatTheListLacksKeepsItsSourcesURL` in internal/fhirapi. `TestReferenceToAnotherTypeInAnotherChartIsNotAbsent` is expected to fail.
 - **Cost:** A reference to a removed resource of the same type is served with its source's URL too.

@@ -46,6 +46,8 @@ type operatorModel struct {
 	resources   map[string]operatorResource // by name
 	charts      []int                       // the patient map
 	isEdited    map[listedCode]bool
+	// editedMedications has the code that an edited prescription's Medication had at the edit.
+	editedMedications map[listedCode]string
 	// isUnexplained has the names that left a list during a backup. Its ledger may not show that no client removed them.
 	isUnexplained map[listedCode]bool
 	clientEntries []listedCode
@@ -108,7 +110,7 @@ func (m *operatorModel) createExport(isComplete bool) testImport {
 
 // formatExport returns the export of the current day. previous has the resources of the day before.
 func (m *operatorModel) formatExport(isComplete bool, previous map[string]operatorResource) testImport {
-	var lines, rows []string
+	var lines []string
 	for _, name := range slices.Sorted(maps.Keys(m.resources)) {
 		if isComplete || m.resources[name].day == m.day {
 			lines = append(lines, m.formatLine(name))
@@ -118,10 +120,7 @@ func (m *operatorModel) formatExport(isComplete bool, previous map[string]operat
 		}
 		delete(previous, name)
 	}
-	for patient, chart := range m.charts {
-		rows = append(rows, fmt.Sprintf("p%d,%d", patient, chart))
-	}
-	next := m.addPatientMap(m.newImport("north", lines...), rows...)
+	next := m.newMappedImport(lines)
 	if next.input.IsComplete = isComplete; isComplete {
 		next.input.EmptyTypes, previous = []string{allergyType, requestType}, nil
 	}
@@ -129,6 +128,35 @@ func (m *operatorModel) formatExport(isComplete bool, previous map[string]operat
 		next.input.DeletedPaths = m.writeLines(`{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"` + name + `"}}]}`)
 	}
 	return m.setDay(next, m.day)
+}
+
+// createResolutionImport has the prescriptions that are in conflict only because their Medication has changed since an
+// edit. The ledger may lack their text, so the manual tells the operator to pass an export.
+func (m *operatorModel) createResolutionImport(conflicts []merge.Conflict) testImport {
+	var lines []string
+	for _, conflict := range conflicts {
+		entry := listedCode{conflict.Key, m.formatCode(conflict.Resource)}
+		if m.isEdited[entry] && m.editedMedications[entry] != m.formatMedicationCode(conflict.Resource) {
+			lines = append(lines, m.formatLine(conflict.Resource))
+		}
+	}
+	if len(lines) == 0 {
+		return m.newImport("north")
+	}
+	return m.setDay(m.newMappedImport(lines), m.day)
+}
+
+func (m *operatorModel) newMappedImport(lines []string) testImport {
+	var rows []string
+	for patient, chart := range m.charts {
+		rows = append(rows, fmt.Sprintf("p%d,%d", patient, chart))
+	}
+	return m.addPatientMap(m.newImport("north", lines...), rows...)
+}
+
+// formatMedicationCode returns the code of the Medication of the resource called name, or a constant if it has none.
+func (m *operatorModel) formatMedicationCode(name string) string {
+	return m.formatCode(m.resources[name].medication)
 }
 
 func (m *operatorModel) readEntries() map[listedCode]int {
@@ -158,7 +186,7 @@ func (m *operatorModel) computeEntries() map[listedCode]int {
 	}
 	counts := map[listedCode]int{}
 	for _, entry := range entries {
-		if m.isEdited[entry] {
+		if m.isEdited[entry] && m.editedMedications[entry] == m.formatMedicationCode(getResourceName(entry.code)) {
 			entry.code += editSuffix
 		}
 		counts[entry] = 1
@@ -174,6 +202,7 @@ func (m *operatorModel) editList() {
 		entries := parseEntries(value)
 		if index := slices.IndexFunc(entries, func(entry clientEntry) bool { return entry.GetCode() == m.formatCode(name) }); index >= 0 {
 			m.isEdited[listedCode{key, m.formatCode(name)}], entries[index].Resource["code"] = true, m.formatCode(name)+editSuffix
+			m.editedMedications[listedCode{key, m.formatCode(name)}] = m.formatMedicationCode(name)
 		} else if m.random.IntN(8) == 0 {
 			entry := newClientEntry(path.Base(name), fmt.Sprint("client", len(m.clientEntries)))
 			entry.FullURL, entry.Resource["resourceType"] = "https://"+entry.GetCode()+".example/"+name, path.Dir(name)
@@ -244,7 +273,7 @@ func (m *operatorModel) takeSource(conflicts []merge.Conflict, allowed ...merge.
 		if roundCount == 3 {
 			m.t.Fatalf("the conflicts %v are still open, expected none", conflicts)
 		}
-		next := m.newImport("north").resolveConflicts(merge.TakeSource, conflicts...)
+		next := m.createResolutionImport(conflicts).resolveConflicts(merge.TakeSource, conflicts...)
 		next.Resolutions[sourceProblem{Kind: problemRestoredLedger}.getConflict("north")] = merge.KeepStored
 		for _, conflict := range conflicts {
 			if m.computeEntries()[listedCode{conflict.Key, m.formatCode(conflict.Resource) + editSuffix}] > 0 {
@@ -334,6 +363,7 @@ func TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts(t *testing.T) {
 			testCluster: c, random: random, hasMeta: random.IntN(2) == 0, charts: random.Perm(modelPatientCount),
 			resources: map[string]operatorResource{}, isEdited: map[listedCode]bool{}, isUnexplained: map[listedCode]bool{},
 			isClaimed: map[int]bool{}, boundCharts: map[int]int{}, isRenamed: map[int]bool{},
+			editedMedications: map[listedCode]string{},
 		}
 		m.hasPatients = random.IntN(2) == 0
 		for range 10 {

@@ -12,6 +12,7 @@ import (
 // resolveReference applies R4's rule for a Bundle: a relative reference takes the base of its entry's fullUrl.
 func resolveReference(e clientEntry, member string) string {
 	reference := e.Resource[member].(map[string]any)["reference"].(string)
+	reference, _, _ = strings.Cut(reference, "/_history/") // FHIR compares the version with meta.versionId instead.
 	if strings.Contains(reference, "://") {
 		return reference
 	}

@@ -50,6 +50,7 @@ func (c *Cluster) Undo(
 	r.source = merge.Source{Name: source, OwnsLegacyLists: sources[0].OwnsLegacyLists, IsUndo: true}
 	r.definesPatientIDs = sources[0].DefinesPatientIDs
 	r.undoneRun = number
+	r.source.UndoneRun = number
 	r.result.RunID = formatRunID(source, number)
 	markUndone := func(state *sourceState) error { return state.markUndone(source, number) }
 	// The state is marked only once the logs have been read, so that a missing part changes nothing.

@@ -146,7 +146,8 @@ func TestUndoRevertsAMedicationInTheListsOfLaterRuns(t *testing.T) {
 		),
 	)
 	c.checkConflicts(c.newImport("north", formatRequest("r3", 1, "1"), formatRequest("r4", 1, "2")))
-	c.checkUndo("north-2", 0)
+	c.checkUndo("north-2", 1) // r3 may have been written for the undone version
+	c.resolveAll(merge.TakeSource)
 	c.checkRequests(0, "r1 warfarin")
 	c.checkRequests(1, "insulin r3 r4 warfarin")
 }

@@ -70,15 +70,30 @@ func findMedication(members rawjson.Object, baseURL string) Reference {
 	return Reference{}
 }
 
-// rewriteMedication makes the resource's medicationReference target, unless that is empty. Only a relative
-// and unversioned reference resolves to the fullUrl of the Medication in the list.
+// ParseVersion returns the version that the literal reference text names, or "".
+func ParseVersion(text string) string {
+	_, version, _ := strings.Cut(text, "/_history/")
+	return version
+}
+
+// formatRelativeReference returns a reference to target with the version of the reference text.
+func formatRelativeReference(target Name, text string) string {
+	if version := ParseVersion(text); version != "" {
+		return string(target) + "/_history/" + version
+	}
+	return string(target)
+}
+
+// rewriteMedication makes the resource's medicationReference name target, unless that is empty.
+// Only a relative reference resolves to the fullUrl of the Medication in the list.
 func (r *Resource) rewriteMedication(members rawjson.Object, target Name) (isRewritten bool) {
-	if target == "" || getMedicationText(members) == string(target) {
+	relative := formatRelativeReference(target, getMedicationText(members))
+	if target == "" || getMedicationText(members) == relative {
 		return false
 	}
 	r.Text = ReplaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
 		if pointer == "/medicationReference/reference" {
-			return string(target)
+			return relative
 		}
 		return text
 	})
@@ -96,7 +111,7 @@ func (r *Resource) rewriteDrugs(baseURL string) (isRewritten bool) {
 			return text
 		}
 		isRewritten = true
-		return string(target.Name)
+		return formatRelativeReference(target.Name, text)
 	})
 	return isRewritten
 }

@@ -38,7 +38,7 @@ func (m *merger) resolveIncomplete(name fhir.Name, statement Statement) (Stateme
 // withholdsChange reports whether the list may lack a resource, an update or a removal of the source while c is open.
 func (c Conflict) withholdsChange() bool {
 	reasons := []Reason{ReasonBothChanged, ReasonUnknownHistory, ReasonUnknownOrder, ReasonOutOfDate}
-	return slices.Contains(reasons, c.Reason) || c.Detail == DetailIncomplete
+	return slices.Contains(reasons, c.Reason) || c.Detail == DetailIncomplete || c.Detail == DetailMedicationVersion
 }
 
 // updateIncompleteMark sets or clears the source's mark, once the merge has reported every other conflict.

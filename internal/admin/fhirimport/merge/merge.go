@@ -55,6 +55,7 @@ type Source struct {
 	RunNumber        int64
 	ConfirmsLedger   bool // an operator says that a restored Ledger has had every import again
 	IsUndo           bool
+	UndoneRun        int64 // the number of the run that an undo reverts
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.
@@ -221,6 +222,8 @@ func (m *merger) mergeRows() {
 		}
 	}
 	m.mergeMedications()
+	m.pinMedications()
+	m.checkMedicationVersions()
 	m.checkMergedPatients()
 	m.checkTruncation()
 	m.updateIncompleteMark()

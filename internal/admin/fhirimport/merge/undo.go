@@ -115,7 +115,8 @@ func (m *merger) revertEntry(step Step) {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
 		isEdited := !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest)
-		if isEdited && !isResultOfMergeNotes(entry, step) {
+		isPinned := entry != nil && derivePinnedBase(entry) == step.NextBase
+		if isEdited && !isPinned && !isResultOfMergeNotes(entry, step) {
 			if !m.isIncluded(step.Name) && m.rows[step.Name].State.Digest == step.NextBase {
 				m.bases[step.Name] = unknownBase // a resolution leaves the state as it is, so nothing else makes the edit a conflict
 			}

@@ -1,0 +1,131 @@
+package fhirimport
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/rawjson"
+)
+
+// formatDosedRequest returns a prescription for patient 0 whose code is its dose.
+func formatDosedRequest(id, dose, medicationID string) string {
+	return strings.Replace(formatRequest(id, 0, medicationID), fmt.Sprintf(`"code":%q`, id), fmt.Sprintf(`"code":%q`, dose), 1)
+}
+
+func formatMedicationVersion(code, versionID string) string {
+	return strings.Replace(formatMedication("m", code), `"code"`, `"meta":{"versionId":"`+versionID+`"},"code"`, 1)
+}
+
+// checkOrders compares each prescription's dose and the codes of its Medication and that one's ingredients, and the list's mark.
+func (c *testCluster) checkOrders(isIncomplete bool, expected ...string) {
+	c.t.Helper()
+	record, err := c.Records.Read(c.t.Context(), requestKey)
+	requireNoError(c.t, err)
+	targets := map[string]rawjson.Object{}
+	resources := rawjson.SplitObject(record.Value).CollectValues("entry.resource")
+	for _, resource := range resources {
+		members := rawjson.SplitObject(resource)
+		targets[string(fhir.ParseDescription(resource).Name)] = members
+		for _, contained := range members.CollectValues("contained") {
+			targets["#"+rawjson.SplitObject(contained).GetString("id")] = rawjson.SplitObject(contained)
+		}
+	}
+	var orders []string
+	for _, resource := range resources {
+		members := rawjson.SplitObject(resource)
+		order := members.GetString("code")
+		references := members.CollectValues("medicationReference.reference")
+		for len(references) > 0 {
+			reference, _, _ := strings.Cut(rawjson.DecodeString(references[0]), "/_history/")
+			order += " of " + targets[reference].GetString("code")
+			references = targets[reference].CollectValues("ingredient.itemReference.reference")
+		}
+		if members.GetString("resourceType") == requestType {
+			orders = append(orders, order)
+		}
+	}
+	if !slices.Equal(orders, expected) || record.IsIncomplete() != isIncomplete {
+		c.t.Fatalf("the orders are %q and the mark is %v, expected %q and %v", orders, record.IsIncomplete(), expected, isIncomplete)
+	}
+}
+
+// s1client-1
+func TestEitherResolutionGivesADoseItsOwnMedication(t *testing.T) {
+	for resolution, expected := range map[merge.Resolution]string{merge.KeepStored: "4 of 1mg", merge.TakeSource: "1 of 5mg"} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m"), formatDosedRequest("s", "10", "m")))
+		c.editRequestList(0, "4")
+		next := c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "1", "m"), formatDosedRequest("s", "2", "m"))
+		c.killBeforeWrite(next, requestKey)
+		c.checkConflicts(next, bothChanged)
+		c.checkOrders(true, "4 of 1mg", "2 of 5mg")
+		c.resolveAll(resolution)
+		c.checkConflicts(next)
+		c.checkOrders(false, expected, "2 of 5mg")
+	}
+}
+
+// s1client-2
+func TestChangedIngredientOfAnEditedPrescriptionIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", compoundLine, formatMedication("i", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.editRequestList(0, "4")
+	c.checkConflicts(c.newImport("north", formatMedication("i", "5mg")), bothChanged)
+	c.checkOrders(true, "4 of compound of 1mg")
+	c.checkUndo("north-2", 0)
+	c.checkOrders(false, "4 of compound of 1mg")
+	c.checkRequests(0, "1mg 4 compound")
+}
+
+func TestMedicationsMetaAndAppendedNoteCauseNoConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("1mg", "1"), formatDosedRequest("r", "5", "m")))
+	c.Memory.EditValue(requestKey, false, func(value []byte) []byte {
+		return []byte(strings.Replace(string(value), `"code":"5"`, `"note":[{"text":"with food"}],"code":"5"`, 1))
+	})
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("2mg", "2")))
+	c.editRequestList(0, "4")
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("2mg", "3")))
+	c.checkOrders(false, "4 of 2mg")
+}
+
+// s1client-9
+func TestUndoSeparatesNoDoseFromItsMedication(t *testing.T) {
+	for _, test := range []struct{ restatedLine, kept, taken string }{
+		{formatDosedRequest("r", "5", "m"), "5 of 1mg", "5 of 5mg"},
+		{formatMedication("m", "1mg"), "1 of 5mg", "1 of 1mg"},
+	} {
+		for resolution, expected := range map[merge.Resolution]string{merge.KeepStored: test.kept, merge.TakeSource: test.taken} {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "1", "m")))
+			c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+			c.checkConflicts(c.newImport("north", test.restatedLine))
+			c.checkUndo("north-2", 1)
+			c.checkUndo("north-2", 1)
+			c.checkOrders(true, test.kept)
+			c.resolveAll(resolution)
+			c.checkOrders(false, expected)
+		}
+	}
+}
+
+// s1client-10
+func TestVersionedReferenceGetsNoOtherVersion(t *testing.T) {
+	c := newMemoryCluster(t)
+	order := formatDosedRequest("r", "5", "m/_history/1")
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("1mg", "1"), order))
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("5mg", "2")), bothChanged)
+	c.resolveAll(merge.KeepStored)
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("5mg", "2"), order))
+	c.checkOrders(false, "5 of 1mg")
+
+	c.checkConflicts(c.newImport("north", formatDosedRequest("s", "3", "m/_history/1")), merge.ReasonIncompleteResource)
+	c.checkOrders(true, "5 of 1mg", "3 of 5mg")
+	c.checkConflicts(c.newImport("north", formatDosedRequest("s", "3", "m/_history/2")))
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("6mg", "3"), formatDosedRequest("s", "3", "m/_history/3")))
+	c.checkOrders(false, "5 of 1mg", "3 of 6mg")
+}
