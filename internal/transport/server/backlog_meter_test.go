@@ -1,6 +1,9 @@
 package server
 
 import (
+	"encoding/binary"
+	"io"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -38,4 +41,29 @@ func TestBacklogIsReportedOnRequestWhileTheSocketStaysNonEmpty(t *testing.T) {
 	expectBacklog("for a client that cannot decode the field", false, false)
 	f.elapsed += backlogLifetime
 	expectBacklog("after the backlog", true, false)
+}
+
+func TestConnectionReportsABacklogOnlyAfterARequestHasAsked(t *testing.T) {
+	server := startServer(t)
+	server.backlog.backlogUntil.Store(math.MaxInt64)
+	conn := dialTLS(t, server.address)
+	for _, asksBacklog := range []bool{false, true} {
+		must(conn.Write(wire.AppendRequest(nil, &wire.Request{Kind: wire.KindRead, ID: 1, AsksBacklog: asksBacklog})))
+		if reply := readReply(conn); reply.HasBacklog != asksBacklog {
+			t.Errorf("HasBacklog is %t, expected %t", reply.HasBacklog, asksBacklog)
+		}
+	}
+}
+
+// readReply skips control frames.
+func readReply(conn io.Reader) (reply wire.Reply) {
+	for {
+		header := make([]byte, wire.HeaderBytes)
+		must(io.ReadFull(conn, header))
+		body := make([]byte, binary.BigEndian.Uint32(header))
+		must(io.ReadFull(conn, body))
+		if wire.DecodeReply(body, &reply) == nil {
+			return reply
+		}
+	}
 }
