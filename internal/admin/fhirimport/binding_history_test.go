@@ -202,7 +202,7 @@ func formatPerson(id int, description string) string {
 	}
 	description, isUpdated := strings.CutSuffix(description, "+")
 	name, birthDate, _ := strings.Cut(description, "/")
-	return fmt.Sprintf(`{"resourceType":"Patient","id":"%d","code":%q,"name":[{"text":%[2]q}],"birthDate":%q,"active":%t}`,
+	return fmt.Sprintf(`{"resourceType":"Patient","id":"%d","code":%q,"name":[{"text":%[2]q,"given":[%[2]q]}],"birthDate":%q,"active":%t}`,
 		id, name, cmp.Or(birthDate, birthYears[name]), isUpdated)
 }
 

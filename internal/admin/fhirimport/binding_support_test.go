@@ -110,7 +110,7 @@ func blankFirstPatient(entries []clientEntry) []clientEntry {
 func renamePatients(name, birthDate string) func([]clientEntry) []clientEntry {
 	return func(entries []clientEntry) []clientEntry {
 		for _, entry := range entries {
-			entry.Resource["name"], entry.Resource["birthDate"] = []any{map[string]any{"text": name}}, birthDate
+			entry.Resource["name"], entry.Resource["birthDate"] = []any{map[string]any{"text": name, "given": []any{name}}}, birthDate
 		}
 		return entries
 	}

@@ -114,6 +114,7 @@ func (s *bindingStage) updateGaps(patient fhir.SourcePatient, binding *identity.
 	if s.coverage.Export.Sequence == 0 {
 		return
 	}
+	s.openMemberGaps(patient, binding)
 	// The export has no resource of a patient who claims no chart, so it leaves out nothing of that patient either.
 	isAbsent := len(binding.ListCharts()) == 0
 	if isAbsent || (binding.ChartID != "" && !s.blocked.hasChart(binding.ChartID)) {

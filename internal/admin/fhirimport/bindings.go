@@ -32,6 +32,7 @@ type bindingStage struct {
 	chartUpdates *plan.ShardQueue[chartRequest]       // the decided requests that change a chart
 	verdicts     *plan.ShardQueue[verdict]            // by the patient's shard
 	blocked      *blockedCharts
+	group        *groupMembers // see newGroupMembers
 
 	stageMutex     sync.Mutex                     // guards the following
 	verdictShards  plan.ShardSet                  // those that have a verdict
@@ -82,6 +83,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		chartUpdates:     plan.NewShardQueue[chartRequest](r.plan.Options),
 		verdicts:         plan.NewShardQueue[verdict](r.plan.Options),
 		blocked:          newBlockedCharts(slices.Sorted(maps.Keys(r.plan.Types))),
+		group:            r.newGroupMembers(),
 		unbindRequests:   map[fhir.SourcePatient]string{},
 		leavers:          map[fhir.SourcePatient]*leaver{},
 		reassignedCharts: map[string]bool{},
@@ -110,6 +112,7 @@ func (s *bindingStage) planBindings(ctx context.Context, visit ledgerVisitor) er
 	if err := s.decideBindings(ctx, visit); err != nil {
 		return err
 	}
+	s.findNewMembers()
 	if err := s.planDepartures(ctx); err != nil {
 		return err
 	}
@@ -203,6 +206,7 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 			s.addShard(&s.gapShards, plan.GetPatientShard(current.patient))
 		}
 		base, isUnbound := s.computeBase(current), s.takeUnbindRequest(current)
+		s.addGroupClaim(current, base)
 		next := s.applyClaim(base, current)
 		if s.isRoutine(current, next) && !isUnbound && len(current.claim.Persons) == 0 {
 			continue

@@ -73,7 +73,9 @@ func TestRefusedOrUndoneImportLeavesTheBaseURL(t *testing.T) {
 	c.checkConflicts(newExport("a.example"))
 	c.checkError(newExport("b.example").sharePatientIDs().markComplete().limitRemovals(), ErrTooManyRemovals)
 	c.checkError(newExport("b.example"), ErrPatientIDs)
-	c.checkConflicts(newExport("b.example").sharePatientIDs())
+	moved := newExport("b.example").sharePatientIDs()
+	moved.input.BaseURL = "https://b.example"
+	c.checkConflicts(moved)
 	c.checkUndo("north-2", 0)
 	c.checkError(newExport("b.example"), ErrPatientIDs)
 	c.checkConflicts(newExport("a.example"))

@@ -120,7 +120,8 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 		return r.result, err
 	}
 	refusal := errors.Join(
-		r.checkSelection(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals(), checkEditedLists(editedKeys))
+		r.checkBaseURL(), r.checkSelection(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals(),
+		checkEditedLists(editedKeys))
 	if refusal != nil {
 		refusal = RefusalError{refusal}
 	}
@@ -211,6 +212,7 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 	r.source.ConfirmsLedger = r.keepsStored(sourceProblem{Kind: problemRestoredLedger})
 	r.hasRestoredLists = slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
 	err = r.bindings.planBindings(ctx, func(key string, ledger merge.Ledger) error {
+		r.bindings.addRemovedMembers(key, ledger)
 		for name, row := range ledger.Rows {
 			isOfLostRun := r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
 			next.FollowsLostRun = next.FollowsLostRun || isOfLostRun

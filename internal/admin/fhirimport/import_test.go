@@ -250,7 +250,7 @@ func (c *testCluster) storeLegacyList(patient int, resources ...string) {
 
 func TestFirstSourceMustMatchTheLegacyPatients(t *testing.T) {
 	c := newMemoryCluster(t)
-	const format = `{"resourceType":"Patient","id":"1","name":[{"text":%q}],"birthDate":%q}`
+	const format = `{"resourceType":"Patient","id":"1","name":[{"given":[%q]}],"birthDate":%q}`
 	c.storeLegacyList(0, fmt.Sprintf(format, "A", "1970-02-03"))
 	patient := c.Memory.Records[formatKey(0)]
 	patient.Key = "Patient/1/Patient"

@@ -13,7 +13,7 @@ import (
 const bothChanged = merge.ReasonBothChanged
 
 func formatPatient(id int, name string, birthYear int) string {
-	return fmt.Sprintf(`{"resourceType":"Patient","id":"%d","code":%q,"name":[{"text":%[2]q}],"birthDate":"%d"}`, id, name, birthYear)
+	return fmt.Sprintf(`{"resourceType":"Patient","id":"%d","code":%q,"name":[{"text":%[2]q,"given":[%[2]q]}],"birthDate":"%d"}`, id, name, birthYear)
 }
 
 // killBeforeWrite runs next until its first write of key.

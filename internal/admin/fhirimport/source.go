@@ -90,6 +90,24 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 	return cmp.Or(err, refusal)
 }
 
+// checkBaseURL refuses a base URL that is new for the source, and that only the export's references and deletions show.
+// They may be about another server's resources, whose IDs mean other patients.
+func (r *importRun) checkBaseURL() error {
+	baseURL := r.plan.Export.BaseURL
+	isOwnURL := r.plan.Options.BaseURL != "" || (r.options.Request != nil && r.options.Request.HasBaseURL(baseURL))
+	if baseURL == "" || baseURL == r.previousBaseURL || isOwnURL {
+		return nil
+	}
+	for resourceType, entryCount := range r.result.EntryCounts {
+		// Patients and Medications need no references, so they show no base URL of the earlier exports.
+		if entryCount > 0 && resourceType != "Patient" && resourceType != "Medication" {
+			return fmt.Errorf("the export's references or deletions have the base URL %.128q, unlike the source's earlier "+
+				"ones, so they may name another server, and no list was written; pass the exporting server's with --base-url", baseURL)
+		}
+	}
+	return nil
+}
+
 // checkLostSource opens the conflict of a restored ledger if the source has runs, but the registry has lost it.
 // A restore takes the sources from the registry and the backup, so it has not opened that conflict.
 func (r *importRun) checkLostSource(ctx context.Context) error {

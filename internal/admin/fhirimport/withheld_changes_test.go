@@ -83,3 +83,12 @@ func TestListIsMarkedWhileAChangeIsWithheld(t *testing.T) {
 		}
 	}
 }
+
+// s1client-11
+func TestListIsMarkedWhileANewResourceIsWithheld(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")).markComplete())
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin")).omitExportTime(), unordered)
+	c.checkMark(formatKey(0), true)
+}

@@ -121,12 +121,16 @@ func parseSubjects(name string, texts []string, isRequired bool, baseURL string)
 }
 
 // hasUnresolvedPatient reports whether a reference that decides the resource's lists may name a patient, but
-// has only an identifier or a display. A participant of an unknown type is usually a practitioner, and does not count.
+// is not literal. A participant of an unknown type is usually a practitioner, and does not count.
 func hasUnresolvedPatient(resourceType string, members rawjson.Object) bool {
 	isUnresolved := func(element rawjson.Object, isSubject bool) bool {
-		targetType := element.GetString("type")
-		mayBePatient := path.Base(targetType) == patientType || (isSubject && targetType == "")
-		return mayBePatient && element.GetString("reference") == ""
+		targetType, text := element.GetString("type"), element.GetString("reference")
+		if ParseReference(text).Name != "" || containsTarget(members, text) {
+			return false
+		}
+		textPath, _, _ := strings.Cut(text, "?")
+		namesPatient := path.Base(targetType) == patientType || slices.Contains(strings.Split(textPath, "/"), patientType)
+		return namesPatient || (isSubject && targetType == "")
 	}
 	for _, name := range subjectMembers {
 		if elements := collectElements(members, name); len(elements) > 0 {

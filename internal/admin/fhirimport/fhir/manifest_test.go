@@ -151,3 +151,21 @@ func TestKnownMembersAndParametersAreAccepted(t *testing.T) {
 		t.Errorf("Until = %v, error %v; expected %v", manifest.Request.Until, err, expected)
 	}
 }
+
+// s1client-8
+func TestEverySpellingOfARequestsPathSelectsAlike(t *testing.T) {
+	expected := Request{groupID: "1"}.HashSelection("Flag")
+	for _, path := range []string{"Group/1/$export/", "Group/1//$export", "group/1/$export", "Group/1/_history/2/$export"} {
+		if request, err := parseRequest("https://ehr.example/fhir/" + path); err != nil || request.HashSelection("Flag") != expected {
+			t.Errorf("%s gives %+v, error %v; expected the Group 1", path, request, err)
+		}
+	}
+	for _, path := range []string{
+		"Patient/1/$export/", "Patient/a%20b/$export", "Patient%2F1/$export", "Encounter/1/$export", "Patient/1/$everything",
+		"Patient/1", "Group/$export",
+	} {
+		if request, err := parseRequest("https://ehr.example/fhir/" + path); err == nil {
+			t.Errorf("%s gives %+v, expected an error", path, request)
+		}
+	}
+}

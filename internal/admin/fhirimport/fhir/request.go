@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/chart"
 )
 
 // Request has the parameters of the request that started an export. The manifest of a POST request has none,
@@ -22,8 +25,17 @@ type Request struct {
 	// HasStatusFilter means that a _typeFilter selects by a status. The export then lacks each resource whose status has ended.
 	HasStatusFilter bool
 
-	groupID string   // empty unless the export has only the members of a Group
-	filters []string // the queries of _typeFilter, sorted
+	operationURL string   // without the query
+	groupID      string   // empty unless the export has only the members of a Group
+	filters      []string // the queries of _typeFilter, sorted
+}
+
+// SelectsGroup reports whether the export has only the members of a Group.
+func (r Request) SelectsGroup() bool { return r.groupID != "" }
+
+// HasBaseURL reports whether the request went to the server at baseURL.
+func (r Request) HasBaseURL(baseURL string) bool {
+	return strings.HasPrefix(r.operationURL, baseURL+"/")
 }
 
 // HashSelection identifies which of the source's resources of resourceType the request selects. It is never 0.
@@ -52,14 +64,41 @@ var knownParameters = []string{
 	"_exportId", "_mdm", // of HAPI FHIR
 }
 
+var errSelectsPatients = errors.New("selecting patients leaves out the source's other patients; " +
+	"pass the files without the manifest, with --exported-at and --allow-gap")
+
+// operationPattern matches the end of an export's path, with the two segments that may name a resource.
+// An implementation guide may define its own operation, such as $davinci-data-export.
+var operationPattern = regexp.MustCompile(`(?i)(?:(?:([^/]*)/)?([^/]*)/)?(?:_history/[^/]+/)?\$[a-z-]*export$`)
+
+// parseGroupID returns "" for an export of a whole server or of all patients. It refuses every path that selects otherwise.
+func parseGroupID(operationURL string) (string, error) {
+	parsed, err := url.Parse(operationURL)
+	if err != nil || operationURL == "" { // newer versions of the Bulk Data guide make the member optional
+		return "", err
+	}
+	segments := operationPattern.FindStringSubmatch(path.Clean(parsed.Path))
+	if segments != nil && !strings.EqualFold(segments[2], "Group") {
+		isOwnType := func(resourceType string) bool { return strings.EqualFold(resourceType, segments[1]) }
+		switch {
+		case isOwnType(patientType):
+			return "", errSelectsPatients
+		case isOwnType("Group"):
+			return segments[2], nil
+		case !slices.ContainsFunc(chart.ResourceTypes, isOwnType): // so the segment belongs to the base URL
+			return "", nil
+		}
+	}
+	return "", fmt.Errorf("the path is %.128q, expected it to end in $export, Patient/$export or Group/<id>/$export", parsed.Path)
+}
+
 // checkParameters refuses each parameter that may leave out resources or elements in a way that import cannot track.
-func checkParameters(parameters url.Values, subject Reference) error {
+func checkParameters(parameters url.Values) error {
 	if parameters.Has("_elements") {
 		return errors.New("the parameter _elements leaves out elements of the resources; export without it")
 	}
-	if parameters.Has("patient") || subject.isPatient() {
-		return errors.New("selecting patients leaves out the source's other patients; " +
-			"pass the files without the manifest, with --exported-at and --allow-gap")
+	if parameters.Has("patient") {
+		return errSelectsPatients
 	}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if !slices.Contains(knownParameters, name) {
@@ -72,14 +111,16 @@ func checkParameters(parameters url.Values, subject Reference) error {
 
 func parseRequest(requestURL string) (request Request, err error) {
 	operation, query, _ := strings.Cut(requestURL, "?")
-	resourceURL, _ := cutLastSegment(operation)
-	subject := ParseReference(resourceURL) // zero for an export of all patients
+	request.operationURL = operation
+	if request.groupID, err = parseGroupID(operation); err != nil {
+		return request, err
+	}
 	// Servers repeat the URL as they received it, often with the plus sign of a time zone unescaped.
 	parameters, err := url.ParseQuery(strings.ReplaceAll(query, "+", "%2B"))
 	if err != nil {
 		return request, err
 	}
-	if err := checkParameters(parameters, subject); err != nil {
+	if err := checkParameters(parameters); err != nil {
 		return request, err
 	}
 	parameters["_until"] = append(parameters["_until"], parameters["_till"]...)
@@ -90,9 +131,6 @@ func parseRequest(requestURL string) (request Request, err error) {
 		} else if resourceType != "" {
 			return request, fmt.Errorf("_type has %.64q, expected a FHIR type such as AllergyIntolerance", resourceType)
 		}
-	}
-	if subject.Name.GetType() == "Group" {
-		request.groupID = subject.GetID()
 	}
 	filters := filterSeparatorPattern.ReplaceAllString(strings.Join(parameters["_typeFilter"], ","), "\n$1")
 	request.filters = slices.Sorted(strings.SplitSeq(filters, "\n"))

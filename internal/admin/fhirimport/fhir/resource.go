@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
@@ -9,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"pickett.example/maskstore/internal/rawjson"
 )
@@ -119,8 +122,27 @@ func parseObject(line []byte) (rawjson.Object, Digest, error) {
 	members, digest, err := canonicalizeResource(line)
 	if err != nil {
 		err = fmt.Errorf("invalid JSON: %s; expected one resource per line, ended by LF or CRLF", strings.TrimPrefix(err.Error(), "jsontext: "))
+	} else if exceedsMaxDepth(line) {
+		err = fmt.Errorf("the line has more than %d levels of objects and arrays", maxDepth)
 	}
 	return members, digest, err
+}
+
+// maxDepth leaves room for the Bundles around a resource below the JSON parsers' limit of 10,000 levels.
+const maxDepth = 9000
+
+// exceedsMaxDepth requires valid JSON.
+func exceedsMaxDepth(text []byte) bool {
+	if len(text) <= 2*maxDepth {
+		return false
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
+	for decoder.StackDepth() <= maxDepth {
+		if _, err := decoder.ReadToken(); err != nil { // the end of text
+			return false
+		}
+	}
+	return true
 }
 
 // parseResource finds the lists of line, which has the given members and digest.
@@ -144,6 +166,10 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 		return Resource{}, errors.New("the line is a Bundle, expected one resource per line; pass a file of deletions with --deleted")
 	}
 	patients, err := FindPatients(resourceType, members, options.BaseURL)
+	if len(patients) > 0 && !MayHavePatient(resourceType) {
+		return Resource{}, fmt.Errorf("resourceType is %q, expected a type that has a patient in FHIR R4, because charts "+
+			"have no other lists; convert the resource, or leave its type out of the export", resourceType)
+	}
 	resource := Resource{Description: describeResource(members, digest), Text: line}
 	mayBeListed := len(patients) > 0 || MayBeListed(resourceType)
 	resource.IsIncomplete = mayBeListed && lacksContent(resourceType, members)

@@ -16,7 +16,7 @@ type GapCause uint8
 const (
 	Skipped      GapCause = iota // the chart was blocked during the import of the export
 	Removed                      // the export's entries have left a chart whose binding has ended
-	Unrepeatable                 // the gap stands for several exports, or its export predates the patient's person
+	Unrepeatable                 // the gap is for several exports, for a new member of a Group, or for an export that predates the person
 )
 
 // Gap is an export whose resources of one type a patient's chart may lack.

@@ -58,22 +58,54 @@ func ParsePerson(patient []byte) Person {
 	if date := demographics.BirthDate; date >= minBirthDate && date < maxBirthDate && date != unixEpochDate {
 		person.BirthDateHash = xxh3.HashString(date)
 	}
-	// Twins share a birth date and a family name, so a partial name counts only if the Patient has no other kind.
-	isPartial := func(name fhir.HumanName) bool { return name.Text == "" && (name.Given == "" || name.Family == "") }
-	hasFullName := slices.ContainsFunc(demographics.Names, func(name fhir.HumanName) bool { return !isPartial(name) })
+	// Twins share a birth date and a family name, so a partial name counts only if the Patient has no better kind.
+	bestKind := kindFamilyName
 	for _, name := range demographics.Names {
-		if letters := normalizeName(name); letters != "" && (!hasFullName || !isPartial(name)) {
+		bestKind = max(bestKind, classifyName(name))
+	}
+	for _, name := range demographics.Names {
+		if letters := normalizeName(name); letters != "" && classifyName(name) == bestKind {
 			person = person.addEvidence(describeName(name, letters))
 		}
 	}
 	return person
 }
 
+// nameKind says which parts a name has. A higher kind is better evidence.
+type nameKind uint8
+
+const (
+	kindFamilyName nameKind = iota // or a word that may be one
+	kindGivenName
+	kindFullName
+)
+
+// minUnspacedNameLength is the number of characters from which a Chinese or Korean name is more than a family name.
+const minUnspacedNameLength = 3
+
+// classifyName judges the words that normalizeName uses.
+func classifyName(name fhir.HumanName) nameKind {
+	words := splitName(name)
+	letters, family := strings.Join(words, ""), strings.Join(splitWords(name.Family), "")
+	characters := []rune(norm.NFC.String(letters))
+	switch {
+	case letters == family:
+		return kindFamilyName
+	case letters == strings.Join(splitWords(name.Given), ""):
+		return kindGivenName
+	case len(words) > 1, family != "" && strings.Contains(letters, family):
+		return kindFullName
+	case len(characters) >= minUnspacedNameLength && unicode.In(characters[0], unicode.Han, unicode.Hangul):
+		return kindFullName
+	}
+	return kindFamilyName
+}
+
 // describeName returns the evidence of one name, whose result of normalizeName is letters.
 func describeName(name fhir.HumanName, letters string) Person {
 	person := Person{
 		NameHashes:         []uint64{xxh3.HashString(letters)},
-		HasOnlyFamilyNames: name.Text == "" && name.Given == "",
+		HasOnlyFamilyNames: classifyName(name) == kindFamilyName,
 	}
 	second := []rune(strings.Join(splitWords(name.SecondGiven), ""))
 	if len(second) > 0 {
@@ -85,14 +117,19 @@ func describeName(name fhir.HumanName, letters string) Person {
 	return person
 }
 
-// normalizeName returns the letters of the first given name and the family name, or "" for a placeholder.
-func normalizeName(name fhir.HumanName) string {
+// splitName returns the words of the first given name and the family name.
+func splitName(name fhir.HumanName) []string {
 	text := name.Given + " " + name.Family
 	if name.Text != "" && (name.Given == "" || name.Family == "") {
 		family, given, _ := strings.Cut(name.Text, ",")
 		text = given + " " + family
 	}
-	words := splitWords(text)
+	return splitWords(text)
+}
+
+// normalizeName returns the letters of the words of splitName, or "" for a placeholder.
+func normalizeName(name fhir.HumanName) string {
+	words := splitName(name)
 	letters := strings.Join(words, "")
 	hasPlaceholder := slices.ContainsFunc(words, func(word string) bool { return slices.Contains(placeholderWords, word) })
 	isProvisional := name.Use == "temp" || name.Use == "anonymous"

@@ -63,6 +63,30 @@ func TestFamilyNameAloneProvesNoMatch(t *testing.T) {
 	}
 }
 
+// s1client-5
+func TestEverySpellingOfAFamilyNameAloneProvesNoMatch(t *testing.T) {
+	for names, expected := range map[string]bool{
+		`{"family":"Lee","text":"Lee"}`:          false,
+		`{"family":"van Lee","text":"Van Lee"}`:  false,
+		`{"family":"Lee","given":["-"]}`:         false,
+		`{"text":"Lee"}`:                         false,
+		`{"text":"王"}`:                           false,
+		`{"family":"Lee","text":"Ann Lee"}`:      true,
+		`{"family":"王","text":"王伟"}`:             true,
+		`{"text":"王小明"}`:                         true,
+		`{"given":["Sukarno"],"text":"Sukarno"}`: true,
+	} {
+		if person := parseNames(names, "2026-05-06"); person.Matches(person) != expected {
+			t.Errorf("%s matches itself: %t, expected %t", names, !expected, expected)
+		}
+	}
+	for _, format := range []string{`{"text":"Lee"},{"text":"%s Lee"}`, `{"family":"Lee"},{"given":["%s"]}`} {
+		if parseNames(fmt.Sprintf(format, "Ann"), "2026-05-06").Matches(parseNames(fmt.Sprintf(format, "Amy"), "2026-05-06")) {
+			t.Errorf("twins with the names %s match, expected two persons", format)
+		}
+	}
+}
+
 func TestPlaceholdersNeitherMatchNorContradict(t *testing.T) {
 	const name, birthDate = `{"family":"Lee","given":["Ann"]}`, "1980-05-06"
 	descriptions := [][2]string{

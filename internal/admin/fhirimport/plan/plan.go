@@ -135,7 +135,17 @@ func (p *Plan) Close() error {
 	return errors.Join(p.Claims.Close(), p.byName.Close(), p.byList.Close())
 }
 
+// requiresEmptyType reports whether only Options.EmptyTypes makes the export complete for resourceType.
+func (p *Plan) requiresEmptyType(resourceType string) bool {
+	isRequested := len(p.Options.RequestedTypes) == 0 || slices.Contains(p.Options.RequestedTypes, resourceType)
+	return slices.Contains(p.Options.EmptyTypes, resourceType) && (!p.Options.IsComplete || !isRequested)
+}
+
 func (p *Plan) addResource(resource fhir.Resource) error {
+	if resourceType := resource.Name.GetType(); resource.Text != nil && p.requiresEmptyType(resourceType) {
+		return fmt.Errorf("the export has %s, so that type is not empty, and no record was written; omit --empty-type %s",
+			resource.Name, resourceType)
+	}
 	state := order.SourceState{
 		Presence:  order.Present,
 		Digest:    resource.Digest,

@@ -1,0 +1,96 @@
+package fhirimport
+
+import (
+	"maps"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
+)
+
+// This file finds the patients who join a Group in an incremental export, which may lack their earlier resources.
+
+// groupMembers is what one command knows about the Group of its export. bindingStage.stageMutex guards it.
+type groupMembers struct {
+	claims      map[chartPatient]bool // of the export; true if the patient was bound before
+	removed     map[chartPatient]bool // the patients whose Patient resources the source has removed
+	newPatients map[fhir.SourcePatient]bool
+	types       []string // that the lists of newPatients may lack
+}
+
+// chartPatient is one of the source's patients in one chart.
+type chartPatient struct {
+	patient fhir.SourcePatient
+	chartID string
+}
+
+// newGroupMembers returns nil unless the command imports an incremental export of a Group, and accepts no gap.
+func (r *importRun) newGroupMembers() *groupMembers {
+	request := r.options.Request
+	if request == nil || !request.SelectsGroup() || r.plan.Options.IsComplete || r.options.AllowsGap {
+		return nil
+	}
+	imported := r.state.getCoverage(r.state.Runs)
+	types := slices.AppendSeq(r.listCoveredTypes(imported), maps.Keys(imported))
+	slices.Sort(types)
+	return &groupMembers{
+		claims:      map[chartPatient]bool{},
+		removed:     map[chartPatient]bool{},
+		newPatients: map[fhir.SourcePatient]bool{},
+		types: slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
+			return !fhir.MayHavePatient(resourceType) || resourceType == "Patient"
+		}),
+	}
+}
+
+// addGroupClaim notes the claim of current, whose binding before the export is base.
+func (s *bindingStage) addGroupClaim(current *patientCase, base identity.Binding) {
+	if s.group == nil || current.claim.ChartID == "" {
+		return
+	}
+	s.stageMutex.Lock()
+	defer s.stageMutex.Unlock()
+	s.group.claims[chartPatient{current.patient, current.claim.ChartID}] = base.ChartID != ""
+}
+
+// addRemovedMembers notes the patients whose Patient resources have left the list with key.
+func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
+	if s.group == nil || !chart.IsPatientKey(key) {
+		return
+	}
+	s.stageMutex.Lock()
+	defer s.stageMutex.Unlock()
+	for name, row := range ledger.Rows {
+		if row.IsRemovedAtSource() {
+			sourceID := fhir.Reference{Name: name}.GetID()
+			s.group.removed[chartPatient{fhir.HashPatientID(sourceID), chart.ParsePatientID(key)}] = true
+		}
+	}
+}
+
+// findNewMembers follows decideBindings, and makes storeVerdicts visit the bindings of the patients that it finds.
+func (s *bindingStage) findNewMembers() {
+	if s.group == nil {
+		return
+	}
+	for claim, wasBound := range s.group.claims {
+		if !wasBound || s.group.removed[claim] {
+			s.group.newPatients[claim.patient] = true
+			s.addShard(&s.gapShards, plan.GetPatientShard(claim.patient))
+		}
+	}
+}
+
+// openMemberGaps gives a bound patient who has joined the Group the gaps that only a complete export closes.
+func (s *bindingStage) openMemberGaps(patient fhir.SourcePatient, binding *identity.Binding) {
+	if s.group == nil || !s.group.newPatients[patient] || binding.ChartID == "" {
+		return
+	}
+	for _, resourceType := range s.group.types {
+		gap := identity.Gap{Export: s.coverage.Export, Type: resourceType, Cause: identity.Unrepeatable, RunNumber: s.source.RunNumber}
+		binding.Gaps = identity.AddGap(binding.Gaps, gap)
+	}
+}
