@@ -28,7 +28,8 @@ func (l *List) RunSearch(s *Search, baseURL string) []byte {
 		capacity += entryOverheadBytes + len(baseURL) + len(e.stored.GetResource())
 	}
 	text := append(make([]byte, 0, capacity), `{"resourceType":"Bundle","type":"searchset",`...)
-	if !l.isIncomplete {
+	warning := l.findWarning(s)
+	if warning == nil {
 		text = fmt.Appendf(text, `"total":%d,`, matchCount)
 	}
 	text = s.appendLink(append(text, `"link":[`...), "self", baseURL, s.query)
@@ -37,18 +38,42 @@ func (l *List) RunSearch(s *Search, baseURL string) []byte {
 		query.Set(afterParameter, page[len(page)-1].id)
 		text = s.appendLink(append(text, ','), "next", baseURL, query)
 	}
-	if len(page) == 0 && !l.isIncomplete { // FHIR has no empty arrays.
+	if len(page) == 0 && warning == nil { // FHIR has no empty arrays.
 		return append(text, "]}"...)
 	}
 
 	text = append(text, `],"entry":[`...)
 	text = l.appendEntries(text, page, "match", baseURL)
 	text = l.appendEntries(text, included, "include", baseURL)
-	if l.isIncomplete {
-		warning := Issue{Severity: "warning", Type: "incomplete", Code: "incomplete_list", Diagnostics: ErrIncompleteList.Error()}
+	if warning != nil {
 		text = fmt.Appendf(text, `{"resource":%s,"search":{"mode":"outcome"}},`, warning.EncodeOutcome())
 	}
 	return append(text[:len(text)-len(",")], "]}"...)
+}
+
+// findWarning returns the reason why the matches of s may be incomplete, or nil.
+func (l *List) findWarning(s *Search) *Issue {
+	switch {
+	case l.isIncomplete:
+		return &Issue{Severity: "warning", Type: "incomplete", Code: "incomplete_list", Diagnostics: ErrIncompleteList.Error()}
+	case l.hasUncomparedDrug(s):
+		return &Issue{
+			Severity: "warning", Type: "incomplete", Code: "incomplete_search",
+			Diagnostics: "code does not cover a drug in a medicationReference; search without code, with _include=MedicationRequest:medication",
+		}
+	}
+	return nil
+}
+
+// hasUncomparedDrug reports whether s selects by a drug's code, and a resource that meets its other criteria references its drug.
+func (l *List) hasUncomparedDrug(s *Search) bool {
+	isDrugCode := func(c criterion) bool { return slices.Contains(c.paths, "medicationCodeableConcept") }
+	if !slices.ContainsFunc(s.criteria, isDrugCode) {
+		return false
+	}
+	wider := *s
+	wider.criteria = slices.DeleteFunc(slices.Clone(s.criteria), isDrugCode)
+	return slices.ContainsFunc(l.findMatches(&wider), func(e *entry) bool { return e.members.FindMember("medicationReference") >= 0 })
 }
 
 // selectPage overwrites matches. Pages are in the order of the ids, so that a change of the list between

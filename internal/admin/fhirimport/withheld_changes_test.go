@@ -92,3 +92,16 @@ func TestListIsMarkedWhileANewResourceIsWithheld(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin")).omitExportTime(), unordered)
 	c.checkMark(formatKey(0), true)
 }
+
+// The operator has kept an edited entry that the source had removed, and the source then exports it again.
+func TestKeptEntryWithholdsNoOtherResource(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	latex := formatAllergy("a", 0, "latex")
+	c.checkConflicts(c.newImport("north", latex))
+	c.replaceText("latex", "rubber")
+	conflicts := c.checkConflicts(c.newImport("north", formatAllergy("c", 1, "egg")).markComplete(), bothChanged)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts...))
+	c.checkConflicts(c.newImport("north", latex, formatAllergy("b", 0, "soy")), unknownHistory)
+	c.CheckLists("rubber soy")
+}

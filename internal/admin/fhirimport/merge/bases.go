@@ -182,7 +182,8 @@ func (m *merger) hasUnrecordedImport() bool {
 		return true
 	}
 	for _, change := range m.changes {
-		if m.bases[change.Name].IsZero() && !change.Digest.IsZero() && !m.isIncluded(change.Name) && m.findEntry(change) != nil {
+		isNew := m.bases[change.Name].IsZero() && !change.Digest.IsZero() && !m.rows[change.Name].hasKeptEntry()
+		if isNew && !m.isIncluded(change.Name) && m.findEntry(change) != nil {
 			return true
 		}
 	}
@@ -198,6 +199,9 @@ func (m *merger) hasUnrecordedImport() bool {
 	}
 	return true
 }
+
+// hasKeptEntry reports whether the last merge has kept the entry of a resource that the source had removed.
+func (r Row) hasKeptEntry() bool { return r.Status.isRetracted() && r.Edit != nil && !r.Edit.IsZero() }
 
 // mayHideLegacyList reports whether a blind write, which leaves no trace of release 0.1.0, may have replaced a list of it.
 // A list without entries suggests a deletion, so it needs less evidence: a restored one may come from any cluster.
