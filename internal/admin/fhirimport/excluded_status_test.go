@@ -71,3 +71,11 @@ func TestStoppedOrderThatAClientEditedIsAConflict(t *testing.T) {
 	c.resolveAll(merge.TakeSource)
 	c.checkRequests(0, "")
 }
+
+func TestIncompleteVersionWithAnExcludedStatusRemovesNoEntry(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatOrder("a", "active")))
+	obscured := `{"meta":{"security":[{"code":"PSEUDED"}]},` + formatOrder("a", "stopped")[1:]
+	c.checkConflicts(c.newImport("north", obscured).excludeStoppedOrders(), merge.ReasonIncompleteResource)
+	c.checkRequests(0, "a-active")
+}

@@ -129,3 +129,33 @@ func TestVersionedReferenceGetsNoOtherVersion(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatMedicationVersion("6mg", "3"), formatDosedRequest("s", "3", "m/_history/3")))
 	c.checkOrders(false, "5 of 1mg", "3 of 6mg")
 }
+
+func TestRestoredLedgerThatLacksAPinReportsIt(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.editRequestList(0, "4")
+	earlierLedger := c.Memory.Records[getLedgerKey(requestKey)]
+	next := c.newImport("north", formatMedication("m", "5mg"))
+	c.checkConflicts(next, bothChanged)
+	c.Memory.EditValue(getLedgerKey(requestKey), false, func([]byte) []byte { return earlierLedger.Value })
+	c.checkError(next, nil)
+	c.checkOrders(true, "4 of 1mg")
+}
+
+func TestBlockedListThatMissesAMedicationsChangeIsIncomplete(t *testing.T) {
+	c := newMemoryCluster(t)
+	patient := formatPatient(0, "A", 1940)
+	c.checkConflicts(c.newImport("north", patient, formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)), identityReason)
+	c.checkOrders(false, "5 of 1mg")
+	c.checkConflicts(c.newImport("north", formatMedication("m", "5mg")), identityReason)
+	c.checkOrders(true, "5 of 1mg")
+	c.checkUndo("north-3", 1)
+	c.checkOrders(false, "5 of 1mg")
+
+	c.checkConflicts(c.newImport("north", formatMedication("m", "5mg")), identityReason)
+	next := c.newImport("north", patient, formatMedication("m", "5mg"))
+	next = next.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(next, identityReason)...)
+	c.checkConflicts(next, merge.ReasonOutOfDate) // the chart has also missed the other Patient
+	c.checkOrders(false, "5 of 5mg")
+}

@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -10,6 +11,13 @@ import (
 
 	"pickett.example/maskstore/internal/rawjson"
 )
+
+const copyIDPrefix = "maskstore-"
+
+// HasMedicationCopy reports whether resource references a copy that ContainMedications has made.
+func HasMedicationCopy(resource []byte) bool {
+	return bytes.Contains(resource, []byte(`"#`+copyIDPrefix))
+}
 
 // ContainMedications returns resource with a contained copy of each Medication that it references, directly or as an
 // ingredient. findText returns the target of a reference's text, or nil to leave that reference as it is.
@@ -42,7 +50,7 @@ func (c *medicationCopier) copyTarget(reference string) string {
 	}
 	formatID := func(localID string) string { // localID is empty for the target itself
 		sum := sha256.Sum256(append([]byte(localID+" "), text...))
-		return "copy-" + hex.EncodeToString(sum[:8])
+		return copyIDPrefix + hex.EncodeToString(sum[:8])
 	}
 	id := formatID("")
 	if c.isCopied[id] {

@@ -44,6 +44,9 @@ func newLineReader(input io.Reader) (*lineReader, error) {
 			return nil, describeReadError(err)
 		}
 	}
+	if input, err = addUTF16Validation(input); err != nil {
+		return nil, describeReadError(err)
+	}
 	text := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	text.Buffer(make([]byte, readBufferBytes), maxLineBytes)
 	return &lineReader{text: text, isGzip: isGzip}, nil

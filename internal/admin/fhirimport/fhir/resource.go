@@ -196,7 +196,7 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 	if resourceType == patientType && options.PatientMap.IsDuplicate(id) {
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
-	resource.IsExcluded = options.ExcludedStatuses.excludesResource(resourceType, members)
+	resource.IsExcluded = !resource.IsIncomplete && options.ExcludedStatuses.excludesResource(resourceType, members)
 	isRewritten := resource.rewriteMedication(members, medication.Name)
 	isRewritten = resource.rewriteDrugs(options.BaseURL) || isRewritten
 	if options.PatientMap != nil && len(patients) > 0 {

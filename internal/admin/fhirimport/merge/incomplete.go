@@ -49,6 +49,7 @@ func (m *merger) updateIncompleteMark() {
 	wasIncomplete := m.provenance.IsIncomplete(m.Name)
 	isIncomplete := m.foldUnstoredResources() || m.result.Ledger.Truncated.Sequence != 0
 	isIncomplete = isIncomplete || slices.ContainsFunc(m.result.Ledger.Conflicts, Conflict.withholdsChange)
+	isIncomplete = isIncomplete || m.missesMedicationChange()
 	m.provenance.SetIncomplete(m.Name, isIncomplete)
 	m.changesIncompleteMark = isIncomplete != wasIncomplete
 }

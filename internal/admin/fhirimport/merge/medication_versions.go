@@ -177,3 +177,26 @@ func (m *merger) checkMedicationVersions() {
 		}
 	}
 }
+
+// isPinned reports whether a merge has pinned the entry called name. That shows a change of the source without the Ledger.
+func (m *merger) isPinned(name fhir.Name) bool {
+	entry := m.findEntry(newRemoval(name))
+	return entry != nil && fhir.HasMedicationCopy(entry.GetResource())
+}
+
+// missesMedicationChange reports whether the list is blocked, and the source has changed one of its Medications.
+// Any other list takes such a change, or has a conflict.
+func (m *merger) missesMedicationChange() bool {
+	if !m.IsBlocked {
+		return false
+	}
+	for name, base := range m.bases {
+		if !name.IsMedication() || base.IsZero() {
+			continue
+		}
+		if current := m.FindMedication(name); current != nil && !getDigest(current).HasSameContent(base) {
+			return true
+		}
+	}
+	return false
+}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"slices"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
@@ -110,7 +111,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		} else {
 			m.applyChange(entry, change)
 		}
-	case !target.IsZero() && target.HasSameContent(base) && target != unknownVersion:
+	case !target.IsZero() && target.HasSameContent(base) && target != unknownVersion && !m.withholdsSecurityLabel(entry, change):
 		resolution = KeepStored // the source changed only meta
 	case base.IsZero() || base == unknownBase:
 		resolution = resolve(ReasonUnknownHistory)
@@ -133,6 +134,18 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	if resolution != Unresolved {
 		m.bases[change.Name] = target
 	}
+}
+
+// withholdsSecurityLabel reports whether keeping entry may drop a security label of change.
+func (m *merger) withholdsSecurityLabel(entry *fhir.Entry, change Change) bool {
+	if entry == nil {
+		return false
+	}
+	if change.Text == nil { // The Ledger may have had no room for the text of an open conflict.
+		conflict := m.newConflict(change, getDigest(entry), ReasonBothChanged)
+		return slices.Contains(m.Ledger.Conflicts, conflict)
+	}
+	return fhir.LacksSecurityLabel(entry.GetResource(), change.Text)
 }
 
 // findEdit returns the digest of the list's version of a resource that was merged before, if that is not its base.
@@ -158,7 +171,7 @@ func (m *merger) checkBlindWrite() {
 		isKnownEdit := row.Edit != nil && isVersion(stored, *row.Edit)
 		// An entry can descend only from the base if the source has had no other version.
 		descendsFromBase := !stored.IsZero() && len(row.History) == 1 && row.History[0].Base == m.bases[name]
-		if isEdited && !isKnownEdit && !descendsFromBase {
+		if isEdited && !isKnownEdit && (!descendsFromBase || m.isPinned(name)) {
 			m.bases[name] = unknownBase
 		}
 	}

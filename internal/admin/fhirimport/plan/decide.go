@@ -170,6 +170,13 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 	slices.Sort(group.keys)
 	for _, key := range slices.Compact(group.keys) {
 		if p.skipBlockedList(key, group, decision.order, ownKeys) {
+			if !isMedication {
+				continue
+			}
+			// A Medication opens no gap, so the list's merge marks it.
+			if err := p.addToList(key, group.name, item{kind: kindStaleMedication}, 0); err != nil {
+				return err
+			}
 			continue
 		}
 		listed := decision
