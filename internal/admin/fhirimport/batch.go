@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -89,7 +88,7 @@ func (b *batch) run(ctx context.Context) error {
 		return err
 	}
 	if b.pass == passRemovedPatients {
-		b.lists = slices.DeleteFunc(b.lists, func(list *listUpdate) bool { return !list.result.OnlyRemovesEntries() })
+		b.lists = b.selectRemovedPatients()
 	}
 	if !b.options.IsDryRun {
 		if err := b.storeResults(ctx); err != nil {
@@ -241,6 +240,11 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			lookupErr = cmp.Or(lookupErr, err)
 			return ledgers
 		}),
+		KeepsRemovedPatient: func() bool {
+			isKept, err := b.keepsRemovedPatient(ctx, list.Key)
+			lookupErr = cmp.Or(lookupErr, err)
+			return isKept
+		},
 		IsSlotUnused: func(slot wire.Version) bool {
 			isUnused, err := b.Records.IsSlotUnused(ctx, list.Key, slot)
 			lookupErr = cmp.Or(lookupErr, err)

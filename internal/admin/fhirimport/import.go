@@ -54,6 +54,7 @@ type importRun struct {
 	bar               *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
+	dryRunPatients    sync.Map      // has, by key, the results of merge.Ledger.KeepsRemovedPatient after a dry run's passRemovedPatients
 	unfinishedSources []string      // see findUnfinishedSources
 	erasures          bulk.Erasures // as beginCommand has read them
 	bindings          *bindingStage

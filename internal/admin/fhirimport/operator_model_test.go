@@ -255,7 +255,7 @@ func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []
 	for _, conflict := range conflicts {
 		isExpected := slices.Contains(allowed, getCause(conflict)) || getCause(conflict) == bothChanged &&
 			m.isUnexplained[listedCode{conflict.Key, conflict.Resource}] && strings.HasPrefix(conflict.Digests, fhir.Digest{}.String())
-		isExpected = isExpected || (m.mayHaveGaps && isGap(conflict))
+		isExpected = isExpected || (m.mayHaveGaps && isGap(conflict)) || followsRemovedPatient(conflict, conflicts)
 		for entry := range m.isEdited {
 			isExpected = isExpected || getCause(conflict) == bothChanged && conflict.Key == entry.key &&
 				conflict.Resource == getResourceName(entry.code) && expected[listedCode{entry.key, entry.code + editSuffix}] == 0
@@ -265,6 +265,13 @@ func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []
 		}
 	}
 	return conflicts
+}
+
+// followsRemovedPatient reports whether conflict is that of a list whose chart's Patient has a conflict about its removal.
+func followsRemovedPatient(conflict merge.Conflict, conflicts []merge.Conflict) bool {
+	return conflict.Detail == merge.DetailPatientRemoved && slices.ContainsFunc(conflicts, func(other merge.Conflict) bool {
+		return other.Key == path.Dir(conflict.Key)+"/Patient" && strings.HasSuffix(other.Digests, fhir.Digest{}.String())
+	})
 }
 
 // takeSource resolves conflicts, and then compares the charts with the model.

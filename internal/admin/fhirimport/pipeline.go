@@ -36,7 +36,7 @@ type mergePass uint8
 const (
 	passDepartingPatients mergePass = iota // passDepartures for the Patient lists
 	passDepartures                         // removes the entries of the patients that leave a chart
-	passRemovedPatients                    // merges the Patient lists that only lose entries
+	passRemovedPatients                    // merges the Patient lists that only lose entries, or keep a removed one
 	passChanges                            // merges every list of the plan, and reports the conflicts
 	passLegacy                             // adds the rows of the entries that release 0.1.0 has imported
 )
@@ -54,7 +54,7 @@ func (r *importRun) mergeDepartures(ctx context.Context) error {
 // mergeChanges merges every list of the plan.
 func (r *importRun) mergeChanges(ctx context.Context) error {
 	mayRemovePatients := r.source.IsUndo || r.hasRestoredLists || len(r.takenKeys) > 0 || r.plan.MayRemovePatients()
-	if mayRemovePatients && !r.options.IsDryRun {
+	if mayRemovePatients {
 		if err := r.mergeLists(ctx, passRemovedPatients); err != nil {
 			return err
 		}

@@ -91,15 +91,13 @@ func EncodeList(value merge.Ledger) List {
 		Rows: convertMap(value.Rows, func(name fhir.Name, value merge.Row) (string, row) {
 			return string(name), encodeRow(value)
 		}),
-		LastWriteID: value.LastWriteID,
-		Intents:     ConvertSlice(value.Intents, encodeIntent),
-		Conflicts:   ConvertSlice(value.Conflicts, encodeConflict),
-		Accepted:    ConvertSlice(value.Accepted, encodeConflict),
-		AcceptingRuns: convertMap(value.AcceptingRuns, func(key merge.Conflict, run int64) (conflict, int64) {
-			return encodeConflict(key), run
-		}),
-		Truncated: Export(value.Truncated),
-		Closed:    ConvertSlice(value.Closed, encodeConflict),
+		LastWriteID:   value.LastWriteID,
+		Intents:       ConvertSlice(value.Intents, encodeIntent),
+		Conflicts:     ConvertSlice(value.Conflicts, encodeConflict),
+		Accepted:      ConvertSlice(value.Accepted, encodeConflict),
+		AcceptingRuns: encodeAcceptances(value.AcceptingRuns),
+		Truncated:     Export(value.Truncated),
+		Closed:        ConvertSlice(value.Closed, encodeConflict),
 	}
 }
 
@@ -109,15 +107,13 @@ func DecodeList(stored List) merge.Ledger {
 		Rows: convertMap(stored.Rows, func(name string, stored row) (fhir.Name, merge.Row) {
 			return fhir.Name(name), decodeRow(stored)
 		}),
-		LastWriteID: stored.LastWriteID,
-		Intents:     ConvertSlice(stored.Intents, decodeIntent),
-		Conflicts:   ConvertSlice(stored.Conflicts, decodeConflict),
-		Accepted:    ConvertSlice(stored.Accepted, decodeConflict),
-		AcceptingRuns: convertMap(stored.AcceptingRuns, func(key conflict, run int64) (merge.Conflict, int64) {
-			return decodeConflict(key), run
-		}),
-		Truncated: order.Export(stored.Truncated),
-		Closed:    ConvertSlice(stored.Closed, decodeConflict),
+		LastWriteID:   stored.LastWriteID,
+		Intents:       ConvertSlice(stored.Intents, decodeIntent),
+		Conflicts:     ConvertSlice(stored.Conflicts, decodeConflict),
+		Accepted:      ConvertSlice(stored.Accepted, decodeConflict),
+		AcceptingRuns: decodeAcceptances(stored.AcceptingRuns),
+		Truncated:     order.Export(stored.Truncated),
+		Closed:        ConvertSlice(stored.Closed, decodeConflict),
 	}
 }
 
@@ -257,17 +253,26 @@ func decodeConflict(stored conflict) merge.Conflict {
 	}
 }
 
+func encodeAcceptances(runs map[merge.Conflict]int64) map[conflict]int64 {
+	return convertMap(runs, func(key merge.Conflict, run int64) (conflict, int64) { return encodeConflict(key), run })
+}
+
+func decodeAcceptances(runs map[conflict]int64) map[merge.Conflict]int64 {
+	return convertMap(runs, func(key conflict, run int64) (merge.Conflict, int64) { return decodeConflict(key), run })
+}
+
 func encodeStep(value merge.Step) step {
 	return step{
-		Key:            value.Key,
-		Name:           string(value.Name),
-		RunNumber:      value.RunNumber,
-		Row:            convertPointer(value.Row, encodeRow),
-		Base:           digest(value.Base),
-		NextBase:       digest(value.NextBase),
-		IsRewritten:    value.IsRewritten,
-		Text:           value.Text,
-		RemovedMembers: value.RemovedMembers,
+		Key:              value.Key,
+		Name:             string(value.Name),
+		RunNumber:        value.RunNumber,
+		Row:              convertPointer(value.Row, encodeRow),
+		Base:             digest(value.Base),
+		NextBase:         digest(value.NextBase),
+		IsRewritten:      value.IsRewritten,
+		Text:             value.Text,
+		RemovedMembers:   value.RemovedMembers,
+		EndedAcceptances: encodeAcceptances(value.EndedAcceptances),
 	}
 }
 
@@ -282,6 +287,7 @@ func decodeStep(stored step) merge.Step {
 		IsRewritten:      stored.IsRewritten,
 		Text:             stored.Text,
 		RemovedMembers:   stored.RemovedMembers,
+		EndedAcceptances: decodeAcceptances(stored.EndedAcceptances),
 		HasReplacedValue: stored.ReplacedValue != nil || stored.HasEmptyValue,
 	}
 }

@@ -237,15 +237,16 @@ type conflict struct {
 
 // step is an element of an undo log.
 type step struct {
-	Key            string
-	Name           string
-	RunNumber      int64
-	Row            *row
-	Base           digest
-	NextBase       digest
-	IsRewritten    bool
-	Text           []byte
-	RemovedMembers []byte
+	Key              string
+	Name             string
+	RunNumber        int64
+	Row              *row
+	Base             digest
+	NextBase         digest
+	IsRewritten      bool
+	Text             []byte
+	RemovedMembers   []byte
+	EndedAcceptances map[conflict]int64 // added to format 4; a release that ignores it opens those conflicts again
 
 	// Only the formats 2 and 3 set the following; see upgrade.go.
 	ReplacedValue []byte

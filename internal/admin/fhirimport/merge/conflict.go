@@ -33,6 +33,7 @@ const (
 	DetailMissingMedication = "an entry references this Medication, which the source has not exported"
 	DetailIncomplete        = "the export has it redacted, without content, or without a literal reference to its patient"
 	DetailUnstored          = "the list lacks resources that it could not take earlier; import them again"
+	DetailPatientRemoved    = "the list has lost the entries of a patient whom the source has removed, but whose edited Patient stays"
 	DetailNotBundle         = "the value is not a FHIR Bundle; correct or delete the record"
 	DetailTooLarge          = "the merged list would exceed 4 MiB"
 	DetailUndecryptable     = "the secrets do not decrypt the record"
@@ -137,9 +138,9 @@ func (m *merger) reportCondition(conflict Conflict) { m.reportUnlessKept(conflic
 func (m *merger) reportUnlessKept(conflict Conflict, isKept bool) {
 	conflict.Key = m.Key
 	accepted, ledger := conflict.WithoutDetail(), &m.result.Ledger
-	runNumber := m.Ledger.AcceptingRuns[accepted]
+	runNumber, wasAccepted := m.findAcceptance(accepted)
 	switch {
-	case slices.Contains(m.Ledger.Accepted, accepted) && !m.isUndone(runNumber):
+	case wasAccepted && !m.isUndone(runNumber):
 	case isKept || m.Resolutions[accepted] == KeepStored:
 		runNumber = m.RunNumber
 		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: runNumber})
@@ -152,6 +153,32 @@ func (m *merger) reportUnlessKept(conflict Conflict, isKept bool) {
 	}
 	ledger.Accepted = append(ledger.Accepted, accepted)
 	ledger.AcceptingRuns[accepted] = runNumber
+}
+
+// findAcceptance returns the run that has accepted conflict, also if a run that is being undone has ended it since.
+func (m *merger) findAcceptance(conflict Conflict) (runNumber int64, isAccepted bool) {
+	if slices.Contains(m.Ledger.Accepted, conflict) {
+		return m.Ledger.AcceptingRuns[conflict], true
+	}
+	for _, step := range m.UndoSteps {
+		if runNumber, isAccepted = step.EndedAcceptances[conflict]; isAccepted {
+			break
+		}
+	}
+	return runNumber, isAccepted
+}
+
+// recordEndedAcceptances logs the accepted conflicts that no longer apply, because an undo can bring them back.
+func (m *merger) recordEndedAcceptances() {
+	ended := map[Conflict]int64{}
+	for _, conflict := range m.Ledger.Accepted {
+		if _, isAccepted := m.result.Ledger.AcceptingRuns[conflict]; !isAccepted {
+			ended[conflict] = m.Ledger.AcceptingRuns[conflict]
+		}
+	}
+	if len(ended) > 0 && !m.IsUndo {
+		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: m.RunNumber, EndedAcceptances: ended})
+	}
 }
 
 // newListConflict returns the conflict of a record that cannot take the source's resources.

@@ -82,6 +82,8 @@ type Input struct {
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
 	GetOtherLedgers func() map[string]Ledger     // of this list, by source
 	IsSlotUnused    func(slot wire.Version) bool // see records.Store.IsSlotUnused
+	// KeepsRemovedPatient is Ledger.KeepsRemovedPatient for the Patient of the list's chart, after the command. It may be nil.
+	KeepsRemovedPatient func() bool
 }
 
 // Action is what a merge does to an entry.
@@ -187,6 +189,7 @@ func ApplyChanges(input Input) Result {
 
 	m.recordEdits()
 	m.recordSteps(previousRows, previousBases)
+	m.recordEndedAcceptances()
 	m.prepareWrite(recoveredBases)
 	if m.result.Record != nil && len(m.result.Record.Value) > wire.MaxValueBytes {
 		return skipList(input, DetailTooLarge)
@@ -225,6 +228,7 @@ func (m *merger) mergeRows() {
 	m.pinMedications()
 	m.checkMedicationVersions()
 	m.checkMergedPatients()
+	m.checkRemovedPatient()
 	m.checkTruncation()
 	m.updateIncompleteMark()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Step has a Row as it was before one merge, and what is needed to put its entry back.
-// A Step without a Name makes an undo visit the list, in which the run has accepted a conflict.
+// A Step without a Name makes an undo visit the list, in which the run has accepted a conflict, or ended an accepted one.
 type Step struct {
 	Key       string
 	Name      fhir.Name
@@ -20,6 +20,8 @@ type Step struct {
 	IsRewritten    bool
 	Text           []byte // of the entry before it was rewritten; nil if the list lacked it
 	RemovedMembers []byte // that a client had put beside the resource of a removed entry
+	// EndedAcceptances are the elements of Ledger.AcceptingRuns whose conflicts the merge has ended.
+	EndedAcceptances map[Conflict]int64
 	// HasReplacedValue means that the run has discarded a value that was not a Bundle. Only a log of format 3 has it.
 	HasReplacedValue bool
 	PredatesBindings bool // the log has a format without bindings, so no binding has a revision of the run

@@ -1,0 +1,46 @@
+package fhirimport
+
+import (
+	"context"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/chart"
+)
+
+// keepsRemovedPatient implements merge.Input.KeepsRemovedPatient for the list with key.
+// The passes before passChanges have stored the ledger of each Patient that the command cannot remove.
+func (r *importRun) keepsRemovedPatient(ctx context.Context, key string) (bool, error) {
+	chartID := chart.ParsePatientID(key)
+	patientKey := chart.FormatPatientKey(chartID)
+	patient, err := r.ReadIfDecryptable(ctx, patientKey)
+	if err != nil || !merge.HasEditedPatient(bulk.GetPlaintext(patient)) {
+		return false, err
+	}
+	if r.options.IsDryRun {
+		if isKept, isMerged := r.dryRunPatients.Load(patientKey); isMerged {
+			return isKept.(bool), nil
+		}
+	}
+	shard, _, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, getPatientKeyShard(chartID)))
+	return shard.Ledgers[patientKey].KeepsRemovedPatient(), err
+}
+
+// selectRemovedPatients returns the lists that passRemovedPatients stores. A dry run only notes what it would store.
+func (b *batch) selectRemovedPatients() (selected []*listUpdate) {
+	for _, list := range b.lists {
+		next := list.result.Ledger
+		if list.needsWrite {
+			next = next.CommitIntent()
+		}
+		isKept := next.KeepsRemovedPatient()
+		switch {
+		case !list.result.OnlyRemovesEntries() && (!isKept || len(list.result.EntryChanges) > 0):
+		case !b.options.IsDryRun:
+			selected = append(selected, list)
+		default:
+			b.dryRunPatients.Store(list.Key, isKept)
+		}
+	}
+	return selected
+}
