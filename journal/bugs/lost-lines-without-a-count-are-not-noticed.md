@@ -7,4 +7,4 @@
 - **Fix:** None is possible from the input. Import would have to refuse every export without counts or gzip, although `count` is optional in the Bulk Data guide.
 - **Test:** `TestKnownBugLostLineOfAnUncountedFileIsNotNoticed` in internal/admin/fhirimport is expected to fail.
 - **Cost:** None.
-- **Failed attempts:** None in code.
+- **Failed attempts:** Import refused every export that counts or gzip do not verify, unless it had `--allow-gap`. That refused the documented import of plain files, and failed 10 of the 11 tests in coverage_test.go. An operator whose server writes no counts would pass the flag every night, which notices no lost line and also turns off the check for skipped exports. A flag of its own would keep that check, but would notice no lost line either.
