@@ -7,4 +7,4 @@
 - **Fix:** Each archive returns one value of every record that was read since T, from which the command takes the keys. It reads a record from the servers only if no archive has a value. If that fails, the whole period is a gap. A scan of the cluster was rejected, because it would add a read to every patient's audit.
 - **Tests:** `TestStolenWorkstationIsListedAndReverted` in test/e2e, and `TestScanListsEachRecordThatWasReadSinceATime` in internal/history/archive.
 - **Cost:** The command transfers one value for each record and day with a read, from each archive. Its own reads appear in later audits.
-- **Open:** Those reads include other charts' keys that were read but never written, so auditing one patient adds true but unrelated `admin` rows to others' audits. The checker of a soak with faults refused 11 audits with such rows. A listing of record IDs, which no journal records, could skip the keys that do not exist.
+- **Open:** Those reads include other charts' keys that were read but never written, so auditing one patient adds true but unrelated `admin` rows to others' audits. The checker of a soak with faults refused 11 audits; the two that it printed differed only by such a row. A listing of record IDs, which no journal records, could skip the keys that do not exist.
