@@ -13,7 +13,8 @@ In an undo the converse can happen too: the prescription returns to its earlier 
 A pinned entry gets contained copies of its earlier Medications, so every reader resolves it correctly, also one that reads the record.
 Its base becomes a digest that no resource has, so the ordinary merge reports `both-changed` and marks the list. Each resolution then gives a pair that somebody has written or approved.
 The base derives from the pinned entry, so an undo recognizes an unedited one and puts the reference back. No format changes.
-If a restored ledger lacks that base, the copy's ID shows the pin, and the entry becomes an `unknown-history` conflict. Seed 224 of the operator model found that case.
+If a restored ledger lacks that base, the copy's ID shows the pin, and the entry becomes an `unknown-history` conflict. That also repeats the conflict of a pin that an operator had kept. Seeds 224 and 575 of the operator model found that case.
+Seed 243 found that `--take-source` returns to the base from before the pin, which a repeated undo took for a later edit; `isRevertedFurther` tells them apart.
 
 The FHIR API includes the content of the referenced Medications in a resource's version, which covers a change between a client's read and its update.
 

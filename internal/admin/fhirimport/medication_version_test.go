@@ -159,3 +159,15 @@ func TestBlockedListThatMissesAMedicationsChangeIsIncomplete(t *testing.T) {
 	c.checkConflicts(next, merge.ReasonOutOfDate) // the chart has also missed the other Patient
 	c.checkOrders(false, "5 of 5mg")
 }
+
+func TestRepeatedUndoOfAPinAndItsResolutionLeavesNoConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.editRequestList(0, "4")
+	c.checkConflicts(c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "5", "m")), bothChanged)
+	c.resolveAll(merge.TakeSource)
+	c.checkUndo("north-3", 1)
+	c.checkUndo("north-2", 0)
+	c.checkUndo("north-2", 0)
+	c.checkOrders(false, "4 of 1mg")
+}

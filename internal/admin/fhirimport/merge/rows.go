@@ -171,7 +171,9 @@ func (m *merger) checkBlindWrite() {
 		isKnownEdit := row.Edit != nil && isVersion(stored, *row.Edit)
 		// An entry can descend only from the base if the source has had no other version.
 		descendsFromBase := !stored.IsZero() && len(row.History) == 1 && row.History[0].Base == m.bases[name]
-		if isEdited && !isKnownEdit && (!descendsFromBase || m.isPinned(name)) {
+		// A restored Ledger can have the Edit of a pin without the base that its write has set.
+		mayLackPin := isEdited && m.isAheadOfLedger() && m.isPinned(name)
+		if mayLackPin || (isEdited && !isKnownEdit && !descendsFromBase) {
 			m.bases[name] = unknownBase
 		}
 	}

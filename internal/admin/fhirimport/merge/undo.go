@@ -118,6 +118,9 @@ func (m *merger) revertEntry(step Step) {
 		entry := m.findEntry(change)
 		isEdited := !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest)
 		isPinned := entry != nil && derivePinnedBase(entry) == step.NextBase
+		if isEdited && m.isRevertedFurther(entry, step) {
+			return
+		}
 		if isEdited && !isPinned && !isResultOfMergeNotes(entry, step) {
 			if !m.isIncluded(step.Name) && m.rows[step.Name].State.Digest == step.NextBase {
 				m.bases[step.Name] = unknownBase // a resolution leaves the state as it is, so nothing else makes the edit a conflict
@@ -137,6 +140,16 @@ func (m *merger) revertEntry(step Step) {
 		// checkLegacyEntries reports only a row without History, and must report this one again.
 		m.updateRow(step.Name, func(row *Row) { row.History = nil })
 	}
+}
+
+// isRevertedFurther reports whether entry is as the undo of an earlier run's step leaves it, and that step began with
+// the base that step ends with. A repeated undo then finds that base again, as after a pin and its resolution.
+func (m *merger) isRevertedFurther(entry *fhir.Entry, step Step) bool {
+	return slices.ContainsFunc(m.UndoSteps, func(earlier Step) bool {
+		isEarlier := earlier.Name == step.Name && earlier.RunNumber < step.RunNumber
+		return isEarlier && earlier.Base == step.NextBase && earlier.Text != nil &&
+			getDigest(entry) == fhir.ParseDescription(earlier.Text).Digest
+	})
 }
 
 // isUndone reports whether this merge undoes a step of the run with runNumber.
