@@ -28,6 +28,10 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Conditional writes](conditional-writes.md) (**superseded** by [ballots.md](ballots.md))
 - [Wrong answers that no rule can prevent](fault-model-limits.md)
 - [What a read costs while its record is written continuously](hot-record-reads.md)
+- [Calls that confirm a value](confirmed-values.md)
+- [Every version has a successor](replaceable-versions.md)
+- [Spellings of one request](request-spellings.md)
+- [Time and order from the servers' clocks](server-clocks.md)
 
 ## Client and transport
 
@@ -52,6 +56,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Tuning hot reads on separate machines](wide-area-tuning.md)
 - [The client's cost at the peak](flat-first-round.md)
 - [Lost datagrams caused handshakes, which caused more loss](loss-and-handshakes.md)
+- [One budget for the memory that no caller has reserved](abandoned-transfers.md)
 
 ## Servers and storage
 
@@ -84,6 +89,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [A membership change that overlaps a recovery](copy-ahead-after-recovery.md)
 - [Bulk copies](bulk-copies.md)
 - [Sketches: a catch-up that costs what was missed](catch-up-sketches.md)
+- [Agents share disk positions through the servers](shared-positions.md)
+- [No failure of an archive ends repair](archive-failures.md)
 
 ## Membership and security
 
@@ -96,6 +103,10 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Renewals and keys through the cluster](fleet-updates.md)
 - [Token scopes](token-scopes.md)
 - [A source belongs to a site](source-sites.md)
+- [A party that serves or votes first gets the current revocation list](fresh-revocation-lists.md)
+- [The list of erasures is the authority for every reader](erasure-digest.md)
+- [A chart's history withholds a patient who has left it](departures.md)
+- [What history and revert may conclude](history-evidence.md)
 
 ## Gateway and interfaces
 
@@ -111,6 +122,9 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [History from journals in memory, and an archive that votes](history.md)
 - [Erasure](erasure.md)
 - [Compressing values before encryption](compression.md)
+- [Repeated FHIR writes without a request ID](fhir-repetitions.md)
+- [One rule resolves references](reference-resolution.md)
+- [A dose keeps the Medication that it was written for](medication-versions.md)
 
 ## Import and backup
 
@@ -125,6 +139,11 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Why import does not stamp each statement with a person](import-identity.md) (**superseded** by [import-bindings.md](import-bindings.md))
 - [What an import or a restore may replace](import-precedence.md) (**superseded** by [import-merge.md](import-merge.md))
 - [The speed of a restore](restore-speed.md)
+- [A chart admits a patient only after reading its lists](admission-to-a-chart.md)
+- [One bulk command at a time](command-lock.md)
+- [A Patient names its chart's lists](list-types.md)
+- [A chart that keeps an edited Patient](removed-patients.md)
+- [A list is marked while import withholds a change](withheld-changes.md)
 
 ## Releases
 
@@ -151,6 +170,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Review of the changed fault tests](changed-fault-tests.md)
 - [Tests that the deletion of the old protocol and the new catch-up changed](changed-tests-0.6.md)
 - [Several load processes on one machine](load-processes.md)
+- [A CI that fails only for a reason](dependable-ci.md)
 
 ## Measurements
 
@@ -166,6 +186,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Release 0.3.0 on separate machines](figures-0.3.0-scale.md)
 - [The campaigns of 0.2.0](simulation-campaigns.md)
 - [A third of the sites down](third-of-sites-down.md)
+- [Where the time of a request goes](where-the-time-goes.md)
 
 ## Reviews and independent checks
 

@@ -13,6 +13,7 @@
 - **Still open:** A member that neither answers nor refuses still costs the second wait. `TestSilentMemberCostsTheCatchUpOneWait` in internal/harness/simulation shows that as an expected failure: the catch-up takes 4.4 s, and 3.3 s if the member refuses. With two copies on two cores, `TestServiceReturnsWithoutAnOperator` failed 1 of 8 runs after the fix. The four timeouts of an earlier soak, at a load average near 60, were not investigated.
 - **Second diagnosis:** Neither remaining failure showed a fault of the system. With four copies of the quarantine scenario on two shared cores, 6 of 8 runs failed 1 to 797 operations. They sent 23,400 to 27,700 requests, against 28,400 with enough CPU, so nothing multiplies the load. The sampled operations had started up to 1.5 s of their 3 s late, and none had been refused a retry. Of the 5.5 s that `TestServiceReturnsWithoutAnOperator` allows, 2.2 s are the wait that safety needs, and 1 s is the wait for active sources. With three copies on two cores, the recovery under load missed the limit, and the next one, mostly without load, took 4.2 to 4.5 s. Each test needs about one core.
 - **Further cases:** At load averages above 100, four more tests failed once each. `TestServersRecoverUnderLoad` kept two servers down for 100 s, so writes of undecided records passed their 60 s. In `TestByzantineServersChangeNoCountOrBackup`, a restore counted 28 of 200 records as identical instead of stored. `TestServiceReturnsAfterCongestion` and `TestCompareLiesRunsEachSizeBetweenReferences` were not diagnosed.
+- **Since then:** These tests [have their own cores](../dependable-ci.md).
 - **Cost:** None known.
 - **Failed attempts:** Skipping the first wait, where the silent members are too few to be enough sources, made members activate at different times, and the later ones waited anyway: 4 of 8 runs failed with two copies.
   Without the client's congestion window, the quarantine test still failed at least 7 of 10 runs.

@@ -1,0 +1,26 @@
+# A CI that fails only for a reason
+
+CI had refused three of four submissions, each for one test that had passed locally.
+
+| Cause | Change |
+|---|---|
+| `Close` [could drop a write's Commits](bugs/close-drops-the-last-commits.md). | The product is fixed, and the test is exact again. |
+| Real-time loads shared the cores with the simulator and import's models (KB41). | `internal/corelock`: packages with such loads run alone, with at most one parallel test for four cores. No limit, timing, workload or seed has changed. |
+| Go's cache hid failures, also after a change of an embedded file. | `.ci/run` passes `-count=1`, and the tests of binaries register embedded files. |
+| The race detector omitted the history, forensics, records and proposer packages (listed-50). | It covers them. |
+
+The lock is a file in the `go` command's temporary directory, so it binds only the packages of one command. Waiting counts toward that command's timeout, which is why the README passes `-timeout`.
+Lowering the priority of the models was rejected, because two of their packages also start clusters, which would inherit it.
+
+The wrong values of `TestConstantEviction` (listed-41) were [empty refusals for overload](speed-independent-tests.md), and that entry has the causes of the other two tests.
+`TestByzantineServersChangeNoCountOrBackup` showed a product bug, 0.6 review-7. The failures of `TestServiceReturnsAfterCongestion` and `TestServersRecoverUnderLoad` under starvation were never traced.
+
+The upgrade tests use release 0.5.0 at 24b5981d. A later commit for it, 0a242f6a, is not in the history.
+
+## Runs
+
+Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
+
+| Commit | Load average beside it | Result |
+|---|---|---|
+| 4aaee54b | 70 to 115 | Passed in 24 minutes |
