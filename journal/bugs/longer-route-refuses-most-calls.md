@@ -14,3 +14,4 @@
   and then up to 400 ms. Both passed `TestLongerRouteFailsNoCall`. But other clients' queue outlasts a small window too: in `overload-workstations` at
   19,000 calls/s (5,000 keys, 15 s of warm-up, 10 s measured, ten servers on two cores, three alternated runs each), writes fell from between 401 and
   491/s to between 0 and 6/s, with over 15,000 dials.
+- **Overload on quiet cores:** With the settings of the failed attempts, three alternated runs completed 489, 399 and 395 writes/s, against 357, 422 and 481 with the former window.
