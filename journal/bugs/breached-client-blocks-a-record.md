@@ -7,5 +7,5 @@
 - **Fix:** [Whatever a client can store has a successor](../replaceable-versions.md). A record that cannot be read is a conflict in `revert`, and a row without a key in `audit` and `changes`.
 - **Test:** `TestInvalidTableIsReplaced` in internal/protocol/proposer, those in internal/protocol/replica/number_limit_test.go, and `TestDamagedRecordsStopNoInvestigation` in test/e2e.
 - **Cost:** The first write of such a record takes two more rounds. For 15 minutes afterwards, its requests with an ID and without one expected version get an unknown outcome.
-- **What remains:** A record that got the highest possible number before the servers' upgrade stays blocked. A client can also commit another version on each server, and no vote then decides that record.
+- **What remains:** A record that got the highest possible number before the servers' upgrade [stays blocked](maximum-counter-blocks-a-record.md). A client can also commit another version on each server, and no vote then decides that record.
 - **Failed attempts:** None.

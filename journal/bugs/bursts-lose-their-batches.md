@@ -7,5 +7,5 @@
 - **Fix:** An announcement is valid for a minute, and an unanchored request stays in the table for 15. Such a request therefore ignores the horizons. A refusal raises the refusal horizon only if it is dropped before it expires. A writer also checks the announcements' age before it repeats a batch.
 - **Test:** `TestRequestThatWaitsBehindABurstStillApplies` and `TestBatchFollowsTheEvictionOfOtherRefusals` in internal/protocol/proposer.
 - **Cost:** None.
-- **What remains:** An announced patch without a caller's ID still gets an unknown outcome if over 1,024 requests overtake it.
+- **What remains:** An announced patch without a caller's ID still [gets an unknown outcome](overtaken-patch-has-an-unknown-outcome.md) if over 1,024 requests overtake it.
 - **Failed attempts:** None.

@@ -1,0 +1,8 @@
+# A record that already has the maximum counter or term stays unwritable
+
+- **ID:** maximum-counter. **Status:** open.
+- **Found by:** the model-run author of [the fix of 0.6 access-7](breached-client-blocks-a-record.md).
+- **Symptom:** A breached client stored the highest counter or term before the servers' upgrade. After it, a put or a delete of that record still fails with `ErrUnavailable`.
+- **Cause:** Servers now [refuse such numbers](../replaceable-versions.md#numbers), but keep those that they have stored, and no version or ballot follows them.
+- **Fix:** None has been tried. It needs a way to lower a record's numbers on all members, such as a new generation that the administrator begins.
+- **Test:** `TestRecordAtTheMaximumCounterCanBeReplaced` in internal/protocol/proposer, an expected failure. It covers the counter with scripted replies, and not the term.
