@@ -18,7 +18,8 @@ import (
 // other effect. If change returns an error, Update stores nothing and returns that error. Should it
 // wrap an outcome that is false of this call, such as another record's ErrNotFound, the result matches
 // everything in it except that outcome. Like a write, such a call ensures that no earlier failed write
-// replaces the value that change has seen. It returns ErrUnavailable instead if it cannot.
+// replaces the value that change has seen. It returns ErrUnavailable instead if it cannot, as when
+// another write replaces that value first. It never calls change after an error.
 //
 // For an incomplete list, Update returns ErrIncomplete without calling change. Patch and PutIf can edit such a list.
 //
@@ -35,7 +36,7 @@ func (c *Client) Update(ctx context.Context, key string, change func(current []b
 		value, err := change(current.Value, current.Exists())
 		return envelope.Plaintext{Value: value}, maskChangeError(err, current.Exists())
 	}
-	record, err := c.records.Write(ctx, records.WriteRequest{Key: key, Change: records.Update{Func: update}})
+	record, err := c.records.Write(ctx, records.WriteRequest{Key: key, Change: records.Update{Func: update}, IsErrorFinal: true})
 	return newRecord(record), err
 }
 

@@ -13,7 +13,7 @@ Standard clients send no request ID, and repeat a request after a 5xx. They must
 | **The minute in the ID** | Chosen. It needs no stored state, and no further round trip. |
 
 If the first copy's resource has been edited, the request may be a late copy, or a new order after the first was stopped. A 201 would drop that order silently, so it gets 409.
-The gateways' clocks measure the time, so a difference between two of them shortens it.
+The gateways' clocks select the IDs. A copy that misses the first one's resource for that reason gets 409 by [its tag](#when-the-whole-list-returns).
 
 ## Updates
 
@@ -31,7 +31,7 @@ So an earlier resource that returns has a new version: a late copy gets 412, and
 
 A revert, a restore or a PUT of an earlier value removes whatever the list says about a write. Only the request table survives that.
 Each FHIR write already has an entry there, with a random ID. Its high 40 bits are now a keyed hash of the body and the request ID or token, and the write's function learns whether an unexpired entry has them.
-If so, and the list lacks the effect, an update gets 412, and a create without a key 409. This lasts 15 minutes or 1,024 requests, whichever ends first.
+If so, and the list lacks the effect, an update gets 412, and a create without a key 409. This lasts 15 minutes of the servers' time, because the table retains an evicted entry's ID.
 
 A real request ID would not do: the table would answer a copy without the resource that the response needs, and would keep refusing a deliberate second edit for as long as the entry stays.
-A false match has a probability of at most 2⁻³⁰ for each write, and causes a refusal. Two copies that draw the same 24 low bits get 504, or the other's equal result.
+A false match has a probability of 2⁻³⁰ for each write if the table has 1,024 requests, and of 2⁻²³ if it is full. It causes a refusal. Two copies that draw the same 24 low bits get 504, or the other's equal result.

@@ -124,7 +124,7 @@ func (c *creation) Apply(list *List, now time.Time) ([]byte, Result, error) {
 		return c.repeatResult(list, earlier, now)
 	}
 	if list.hasTag {
-		return nil, Result{}, newError(ErrRepeatedCreation, "the list no longer has its resource; %s", repetitionAdvice)
+		return nil, Result{}, newError(ErrRepeatedCreation, "the list no longer has its resource, or the gateways' clocks differ; %s", repetitionAdvice)
 	}
 	stored, err := c.encodeEntry(list, c.formatID(now), now)
 	if err != nil {

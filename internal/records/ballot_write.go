@@ -61,7 +61,9 @@ func (w *write) newProposerRequest() proposer.Request {
 	switch change := w.Change.(type) {
 	case Update:
 		request.NeedsStableBase = true
+		request.IsErrorFinal = w.IsErrorFinal
 		request.Tag = w.computeStoredTag()
+		request.ReportTag = func(isFound bool) { w.hasTag = isFound }
 	case Patch:
 		request.Patch = encodePatch(formatAuthor(Author{w.writer, w.Actor}), change.Text)
 		request.Batcher = w
@@ -100,9 +102,7 @@ func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (pr
 	if !w.Condition.holdsFor(current) {
 		return proposer.Effect{Outcome: requesttable.Conflict}, nil
 	}
-	if current.HasTag, err = w.findTag(base); err != nil {
-		return proposer.Effect{}, err
-	}
+	current.HasTag = w.hasTag
 	next, refusal, err := w.applyChange(current)
 	if err != nil || refusal != 0 {
 		return proposer.Effect{Outcome: convertToOutcome(refusal)}, err

@@ -26,6 +26,8 @@ type WriteRequest struct {
 	// Tag, unless empty, marks an Update without a RequestID or a Condition, and sets Record.HasTag for later ones with
 	// the same Tag, whatever replaces the value meanwhile. Unlike a RequestID, it leaves a repetition's result to Func.
 	Tag string
+	// IsErrorFinal keeps an Update without a Condition from calling Func after an error; see proposer.Request.
+	IsErrorFinal bool
 	// Actor names the person or program for whom the caller writes. The history shows it.
 	Actor string
 	// Guard, unless nil, is called after the write has selected its version and before it sends its
@@ -62,6 +64,7 @@ type (
 	// Update stores the result of Func, which is called again if another write intervenes.
 	// Only the result of the last call can take effect. An error of Func ends the write, after an empty ballot.
 	// So the caller may report success for it: no earlier failed write can replace the value that Func has seen.
+	// If another write preempts that ballot, Func is called again, unless the request has IsErrorFinal.
 	Update struct {
 		Func func(current Record) (envelope.Plaintext, error)
 	}

@@ -36,6 +36,7 @@ type write struct {
 	writer  string             // the ID in the client's certificate
 	patch   jsonpatch.Patch    // of a Patch
 	updated envelope.Plaintext // the last result of an Update
+	hasTag  bool               // Record.HasTag of the value that the request is evaluated on
 }
 
 // newWrite refuses a request that is invalid whatever the record holds.

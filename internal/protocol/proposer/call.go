@@ -28,7 +28,7 @@ func Write(env Environment, request Request) (Result, error) {
 			return Result{}, failedChange.error
 		case errors.Is(err, ErrEntryEvicted):
 			return Result{}, register.SetOutcome(register.ErrOutcomeUnknown, err)
-		case !errors.Is(err, register.ErrGenerationChanged):
+		case !errors.Is(err, register.ErrGenerationChanged), c.finalError != nil:
 			return Result{}, register.SetOutcome(register.ErrUnavailable, err)
 		}
 	}
@@ -81,6 +81,8 @@ type call struct {
 	open *proposal
 	// delivered, unless nil, is the last result of Request.Change. A write quorum has received it, and has kept nothing.
 	delivered *proposal
+	// finalError, unless nil, is the error of a request with IsErrorFinal, which is then never evaluated again.
+	finalError *finalError
 	// isDelegated says that another call may make the request take effect, as far as this one knows.
 	isDelegated bool
 	// needsExclusiveBallot says that a shared ballot has shown a base, whose value the request must read.
@@ -95,6 +97,12 @@ type call struct {
 	announcedBaseIDs []uint64      // of a patch's announcements so far
 	collection       TicketAnswers // brings the other writers' announcements with the current turn; may be nil
 	vouchCount       int           // b+1, as of the last collection
+}
+
+// finalError is an error of Request.Change, with the ETag that Change has seen.
+type finalError struct {
+	err      error
+	baseETag wire.Version
 }
 
 func newCall(env Environment, request Request) *call {

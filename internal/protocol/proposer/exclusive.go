@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"errors"
+	"fmt"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
@@ -40,8 +41,14 @@ func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) 
 
 // applyRequest evaluates the request on the base, when no earlier result can take effect.
 func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttable.Table) (*Result, error) {
-	if !c.request.isAnchored() && c.countFreeIDs(table) <= 0 {
+	if c.finalError != nil {
+		return c.confirmFinalError(prepared)
+	}
+	if c.request.needsRetention() && c.countFreeIDs(table) <= 0 {
 		return nil, ErrTableFull
+	}
+	if c.request.Tag != 0 {
+		c.request.ReportTag(table.HasTag(c.request.Tag, c.votedTime))
 	}
 	p, err := c.evaluateBatch(prepared.Base, table)
 	// A false condition may become true, so it needs an entry if another call may evaluate the same request.
@@ -58,7 +65,19 @@ func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttabl
 	if (prepared.IsBaseStable || c.request.IsUnconditional) && !c.mayConfirmBase(p, err) {
 		return conclude(prepared.Base)
 	}
+	if err != nil && c.request.IsErrorFinal {
+		c.finalError = &finalError{err: err, baseETag: prepared.Base.Version.ETag()}
+	}
 	return c.storeBase(prepared, conclude)
+}
+
+// confirmFinalError repeats the empty ballot that must precede c.finalError. A base with
+// another ETag may result from an earlier failed write, so the call can no longer exclude those.
+func (c *call) confirmFinalError(prepared *register.PrepareResult) (*Result, error) {
+	if prepared.Base.Version.ETag() != c.finalError.baseETag {
+		return nil, fmt.Errorf("another write replaced the value for which the change returned %q", c.finalError.err.Error())
+	}
+	return c.storeBase(prepared, func(register.ReadResult) (*Result, error) { return nil, c.finalError.err })
 }
 
 // mayConfirmBase takes a result of evaluateBatch that has no value, and reports whether the caller may treat it as a
@@ -71,7 +90,7 @@ func (c *call) mayConfirmBase(p *proposal, err error) bool {
 	return !errors.Is(err, register.ErrUnavailable) && c.request.NeedsStableBase
 }
 
-// countFreeIDs returns the number of further requests without an anchor that table can retain.
+// countFreeIDs returns the number of further requests that table can retain.
 func (c *call) countFreeIDs(table *requesttable.Table) int {
 	return c.request.TableCapacity.RetainedCount - table.CountRetainedRequests(c.votedTime)
 }
@@ -134,7 +153,7 @@ func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 		addEntry(member.ID, member.outcome, !member.HasCopies)
 	}
 	if !c.request.isPlain() {
-		addEntry(c.id, p.effect.Outcome, c.request.isAnchored())
+		addEntry(c.id, p.effect.Outcome, !c.request.needsRetention())
 	}
 	table.EvictEntries(now, c.request.TableCapacity.EntryCount)
 	if p.effect.Stored != nil && !c.request.IsUnconditional {

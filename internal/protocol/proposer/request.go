@@ -20,6 +20,8 @@ type Request struct {
 
 	// Tag, unless 0, marks the entry of a conditional request without an ID; see requesttable.AddTag.
 	Tag uint64
+	// ReportTag is required with a Tag. Before each call of Change, it is told whether the base's table has that tag.
+	ReportTag func(isFound bool)
 
 	// IsUnconditional replaces any version, and starts a new chain. Change then gets no current value,
 	// and must return one.
@@ -48,7 +50,11 @@ type Request struct {
 	// NeedsStableBase passes Change only versions that a read could have returned. That can cost
 	// a round trip under contention, and is for a Change that shows its argument to the application.
 	// Write returns an error of such a Change only after an empty ballot, unless it wraps register.ErrUnavailable.
+	// If that ballot fails, Write discards the error and calls Change again.
 	NeedsStableBase bool
+	// IsErrorFinal, with NeedsStableBase, prevents that further call. Write repeats only the empty ballot, and
+	// returns register.ErrUnavailable if the value that Change has seen is replaced first.
+	IsErrorFinal bool
 	// RaisesHorizon makes the outcome of every earlier request unknown unless the request table has its entry.
 	// A restore sets it after a recovery that may have lost entries.
 	RaisesHorizon bool
@@ -61,7 +67,8 @@ type Request struct {
 // Change evaluates a request on current, whose Version is an ETag and whose Value it may overwrite.
 // slot is the ETag of the new value, without its digest.
 //
-// Write calls Change again only once the previous result can never take effect. An error ends the write.
+// Write calls Change again only once the previous result can never take effect. An error ends the write,
+// except as Request.NeedsStableBase describes.
 type Change func(current register.ReadResult, slot wire.Version) (Effect, error)
 
 // Effect is the result of a Change.
@@ -88,5 +95,8 @@ func (r *Request) needsBaseValue() bool { return !r.IsUnconditional || r.ReadsBa
 
 // isAnchored reports whether every call for the request knows an anchor that is valid for all its copies.
 func (r *Request) isAnchored() bool { return r.ID == 0 || r.expectsOneETag() }
+
+// needsRetention reports whether the request's ID must stay in the table if its entry is evicted early.
+func (r *Request) needsRetention() bool { return !r.isAnchored() || r.Tag != 0 }
 
 func (r *Request) expectsOneETag() bool { return r.ExpectsNoRecord || !r.Expected.IsZero() }

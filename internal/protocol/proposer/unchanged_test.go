@@ -66,3 +66,35 @@ func TestErrorOfTheChangeDoesNotDecideTheOutcome(t *testing.T) {
 		t.Errorf("Write returned %v, expected only the error of the change", err)
 	}
 }
+
+// s1write-2
+func TestFinalErrorEndsTheCallAlthoughItsEmptyBallotFails(t *testing.T) {
+	newGeneration := makeBase(2, 2)()
+	newGeneration.Generation = 2
+	for name, test := range map[string]struct {
+		getNextBase func() register.ReadResult
+		expected    error
+		storeCount  int
+	}{
+		"same value":     {makeBase(2, 4), errNothingToDo, 2},
+		"replaced value": {makeBase(3, 4), register.ErrUnavailable, 1},
+		"new generation": {func() register.ReadResult { return newGeneration }, register.ErrUnavailable, 1},
+	} {
+		env := &scriptedEnvironment{stores: []bool{false, true}}
+		env.addPrepare(3, true, makeBase(2, 2))
+		env.addPrepare(5, true, test.getNextBase)
+		env.addPrepare(6, true, test.getNextBase)
+		change := func(register.ReadResult, wire.Version) (Effect, error) {
+			if env.changeCount++; env.changeCount == 1 {
+				return Effect{}, errNothingToDo
+			}
+			return Effect{Stored: []byte("50 mg")}, nil
+		}
+		_, err := env.runWrite(Request{NeedsStableBase: true, IsErrorFinal: true, Change: change})
+		isAmbiguous := errors.Is(err, errNothingToDo) && errors.Is(err, register.ErrUnavailable)
+		if !errors.Is(err, test.expected) || isAmbiguous || env.changeCount != 1 || len(env.sent) != test.storeCount {
+			t.Errorf("%s: Write returned %v after %d evaluations and %d Stores, expected only %v after 1 and %d",
+				name, err, env.changeCount, len(env.sent), test.expected, test.storeCount)
+		}
+	}
+}

@@ -14,9 +14,17 @@ const tagMask uint64 = 1<<64 - 1<<24
 // AddTag returns randomID with tag, which must look random too. The result is not 0.
 func AddTag(randomID, tag uint64) uint64 { return max((tag&tagMask)|(randomID&^tagMask), 1) }
 
-// HasTag reports whether t has an unexpired entry with tag.
+// HasTag reports whether t has an unexpired request with tag, or may have lost one.
 func (t *Table) HasTag(tag uint64, now time.Time) bool {
-	return slices.ContainsFunc(t.Entries, func(entry Entry) bool {
+	return t.Evicted.hasTag(tag, now) || slices.ContainsFunc(t.Entries, func(entry Entry) bool {
 		return entry.ID&tagMask == tag&tagMask && !isExpired(entry.UnixSeconds, now)
+	})
+}
+
+func (e *EvictedRequests) hasTag(tag uint64, now time.Time) bool {
+	return slices.ContainsFunc(*e, func(group requestGroup) bool {
+		index, _ := group.searchID(tag & tagMask)
+		isFound := index < group.countIDs() && group.getID(index)&tagMask == tag&tagMask
+		return (isFound || group.getID(0) == wildcardID) && !isExpired(group.unixSeconds, now)
 	})
 }
