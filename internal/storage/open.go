@@ -19,8 +19,8 @@ type Options struct {
 	SegmentBytes int
 	// NewDirectoryID is a random number, which a directory adopts if it has no ID yet.
 	NewDirectoryID uint64
-	// Previous is the position of this process's last Log in the directory, if there was one. Replay reports a loss if the files are older.
-	Previous Position
+	// Previous describes this process's earlier Logs at the same path. Replay reports a loss if the files are older.
+	Previous PreviousPositions
 	// ReplacesUnreadableManifest takes a manifest with read errors for lost, instead of returning ErrUnreadableManifest.
 	ReplacesUnreadableManifest bool
 	// Now returns the wall-clock time. If it is nil, a released value may stay in the files without a deadline.

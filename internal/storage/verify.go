@@ -76,7 +76,19 @@ func (l *Log) GetSegmentLength(number uint32) uint32 {
 	return 0
 }
 
-func (p Position) checkSuccessorOf(previous Position) error {
+// PreviousPositions are the final positions of a process's closed Logs. Each is zero if there was no such Log.
+type PreviousPositions struct {
+	Last Position
+	// LastComplete belongs to the last Log on whose contents anyone may have relied.
+	// It applies to every directory but that of Last.
+	LastComplete Position
+}
+
+func (p Position) checkSuccessorOf(positions PreviousPositions) error {
+	previous := positions.Last
+	if p.DirectoryID != previous.DirectoryID {
+		previous = positions.LastComplete
+	}
 	if previous != (Position{}) && (p.DirectoryID != previous.DirectoryID || wire.LogPosition(p).IsBehind(wire.LogPosition(previous))) {
 		return fmt.Errorf("%w: the files were removed, or replaced with older ones, while the server ran", ErrCorrupt)
 	}
