@@ -44,7 +44,7 @@ Restored servers have the same bytes in both runs, including their tables. In ca
 So the deciding agent gets the same replies. The twin is inside the fault model, where the group must serve again and must not return w. The agent therefore serves the old value in the first run too.
 With more than b correct holders of w, the catch-up's read does not fall below w anyway.
 
-A table that arrives after the activation changes nothing for a fully active server: the agent gives its directory a new ID, and `status` does not report it.
+A table that arrives after the activation changes nothing for a fully active server: the agent gives its directory a new ID, and [`status` does not report it](bugs/late-position-goes-unreported.md).
 
 ## Tests
 

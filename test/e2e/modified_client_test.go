@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/forensics"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/hostupdate"
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
+)
+
+// startModifiedClient returns a cluster with b=1, and a workstation with the ID "stolen" that sends its own requests.
+func startModifiedClient(t *testing.T) (cluster *devcluster.Cluster, thief protocolClient, thiefConfigPath string) {
+	cluster = clustertest.Start(t, devcluster.Options{Faults: new(1), PartitionCount: 1, RepairAgentCount: 1, ArchiveCount: 1})
+	directory := filepath.Join(t.TempDir(), "stolen")
+	commandLine{t, cluster.AdminConfigPath()}.requireExit(0, "bundle", "client", "--id", "stolen", "--site", cluster.Servers[0].Site, "--dir", directory)
+	thiefConfigPath = filepath.Join(directory, "client.toml")
+	return cluster, openProtocolClient(t, thiefConfigPath), thiefConfigPath
+}
+
+// What remains of 0.6 listed-14.
+func TestClientCannotOverwriteTheFleetUpdateOfAnotherHost(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, "listed-14", "another host's update was overwritten", func(t *testing.T) {
+		cluster, thief, _ := startModifiedClient(t)
+		commandLine{t, cluster.AdminConfigPath()}.requireExit(0, "fleet", "publish")
+		owner := openProtocolClient(t, cluster.ClientConfigPath())
+		key := hostupdate.FormatKey(owner.coordinator.Identity())
+		record, prepared := thief.keyring.GetRecordID(key), thief.prepareBallot(key)
+		if prepared.Base.Version.IsZero() {
+			t.Fatalf("fleet publish has not written %s", key)
+		}
+		value := []byte("no update")
+		version := wire.Version{RecordBallot: prepared.Ballot, Counter: prepared.Base.Version.Counter + 1, Digest: sha256.Sum256(value)}
+		_, _ = thief.coordinator.Store(t.Context(), record, register.StoreOptions{Version: version, Value: value}) // A refusal is correct.
+		current, err := owner.coordinator.Read(t.Context(), record, register.ReadOptions{})
+		requireNoError(t, err)
+		if current.Version.Digest != prepared.Base.Version.Digest {
+			t.Errorf("another host's update was overwritten: its version is %v, expected %v", current.Version, prepared.Base.Version)
+		}
+	})
+}
+
+// What remains of 0.6 listed-14.
+func TestAuditListsAReadFromASingleServer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, "listed-14", "expected one for the read from a single server", func(t *testing.T) {
+		cluster, thief, thiefConfigPath := startModifiedClient(t)
+		admin := commandLine{t, cluster.AdminConfigPath()}
+		admin.putValue("single", "asthma")
+		admin.putValue("quorum", "asthma")
+		clusterMap := thief.coordinator.Map()
+		var rows []forensics.Row
+		hasRow := func(key string) bool {
+			return slices.ContainsFunc(rows, func(row forensics.Row) bool { return row.Key == key })
+		}
+		waitUntil(t, "audit lists the ordinary read that follows", func() bool {
+			read := wire.Request{Kind: wire.KindRead, Map: clusterMap.ID(), Record: thief.keyring.GetRecordID("single"), ValueChoice: wire.ValueHighest}
+			if reply, err := thief.coordinator.Call(t.Context(), clusterMap.Servers[0], &read); err != nil || len(reply.Value) == 0 {
+				return false
+			}
+			commandLine{t, thiefConfigPath}.requireValue("quorum", "asthma")
+			// The command also fails for the gap before the cluster's start.
+			if output := admin.run(nil, "audit", "--client", "stolen", "--since", "1h", "--json"); output.stdout != "" {
+				rows = decodeOutput[forensics.Report](t, output).Rows
+			}
+			return hasRow("quorum")
+		})
+		if !hasRow("single") {
+			t.Errorf("the rows are %v, expected one for the read from a single server", rows)
+		}
+	})
+}
