@@ -14,6 +14,8 @@ import (
 
 // If a chart changes its person during an export, the backup may have lists of both persons.
 // So export reads the chart shards after all lists: they then show export and restore that this has happened.
+// It treats a list from which a patient has left as a shard. The list then has the entries of a patient that has
+// returned before the scan read its Patient, and shows a departure that has followed that read.
 
 // chartWatch belongs to one export.
 type chartWatch struct {
@@ -33,7 +35,7 @@ func (c *Cluster) watchCharts(ctx context.Context, options bulk.Options, started
 	}
 }
 
-// deferShard reports whether record is a chart shard, which visitShards will then read again.
+// deferShard reports whether record is a chart shard or such a list, which visitShards will then read again.
 func (w *chartWatch) deferShard(record bulk.Record) bool {
 	reassignedAt, isShard := w.ledgers.FindLastReassignment(record.Plaintext)
 	if isShard {

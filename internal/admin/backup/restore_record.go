@@ -87,7 +87,9 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 	case result.needsWrite && !r.isDryRun:
 		r.applyOverwrite(&restored, overwrite)
 		// Only import may remove a mark.
-		hasOwnMarks := !result.isOlderCopy && restored.AddIncompleteMarks(provenance.Decode(current.Plaintext))
+		stored := provenance.Decode(current.Plaintext)
+		restored.AddListTypes(stored.ListTypes)
+		hasOwnMarks := !result.isOlderCopy && restored.AddIncompleteMarks(stored)
 		if hasOwnMarks && !r.isOwnBackup() { // That cluster's later backups lack the mark, so the list must not count as their copy.
 			restored.BackupTime = 0
 			restored.BackupPosition = provenance.BackupPosition{}

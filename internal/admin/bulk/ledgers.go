@@ -15,9 +15,9 @@ type Ledgers interface {
 	// WatchSources is called before an export reads its first record. The result is called after the last one. It
 	// lists the sources that had no import in between, so that their ledgers in the backup agree with its lists.
 	WatchSources(ctx context.Context, options Options) (listIdleSources func() []string)
-	// FindLastReassignment reports whether record lists the persons of charts. If so, it returns when
-	// one of those charts last changed its person, in Unix microseconds, or 0.
-	FindLastReassignment(record envelope.Plaintext) (reassignedAt int64, isChartShard bool)
+	// FindLastReassignment reports whether record lists the persons of charts, or is a list from which a patient has left.
+	// If so, it returns when one of those charts last changed its person, or when that patient left, in Unix microseconds, or 0.
+	FindLastReassignment(record envelope.Plaintext) (reassignedAt int64, isDeferred bool)
 	// BeginRestore is called before a restore writes the first record of its backup.
 	BeginRestore(ctx context.Context, restore Restore) (LedgerGuard, error)
 	// IsDamaged reports whether import can no longer read its own record with key.

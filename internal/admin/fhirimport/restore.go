@@ -95,6 +95,8 @@ type ledgerGuard struct {
 
 	reassigned     [plan.ShardCount]reassignedCharts
 	foreignCharts  sync.Map    // has the chart IDs of findForeignCharts as its keys
+	vacatedCharts  sync.Map    // has the IDs of the charts whose Patient would return without its entries in another list
+	hasSurvivor    atomic.Bool // among the records of comparePersons
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
 	mutex     sync.Mutex

@@ -89,6 +89,9 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error
 	if _, isForeign := s.foreignCharts.Load(chartID); isForeign {
 		return true, nil
 	}
+	if _, isVacated := s.vacatedCharts.Load(chartID); isVacated && chart.IsPatientKey(key) {
+		return true, nil
+	}
 	shard := plan.GetShard(chartID)
 	cache := &s.reassigned[shard]
 	cache.mutex.Lock()

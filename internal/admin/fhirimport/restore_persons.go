@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
@@ -31,9 +32,10 @@ func isLedgerShardKey(key string) bool {
 }
 
 // FindLastReassignment implements bulk.Ledgers.
-func (*Cluster) FindLastReassignment(record envelope.Plaintext) (reassignedAt int64, isChartShard bool) {
+func (*Cluster) FindLastReassignment(record envelope.Plaintext) (reassignedAt int64, isDeferred bool) {
 	if !isChartShardKey(record.Key) {
-		return 0, false
+		departedAt := getListDepartureTime(record)
+		return departedAt, departedAt != 0
 	}
 	shard, _, _ := bulk.DecodeState[chartShard](record) // a damaged shard names nobody
 	for _, chart := range shard.Charts {
@@ -42,7 +44,15 @@ func (*Cluster) FindLastReassignment(record envelope.Plaintext) (reassignedAt in
 	return reassignedAt, true
 }
 
-// findForeignCharts sets s.foreignCharts. It reads the backup once more if that has overlapped an import, if a recovery has
+// getListDepartureTime returns 0 unless record is a list, other than a Patient, from which a patient has left.
+func getListDepartureTime(record envelope.Plaintext) int64 {
+	if chart.ParsePatientID(record.Key) == "" || chart.IsPatientKey(record.Key) {
+		return 0
+	}
+	return provenance.Decode(record).GetDepartureTime()
+}
+
+// findForeignCharts sets s.foreignCharts and s.vacatedCharts. It reads the backup once more if that has overlapped an import, if a recovery has
 // followed it, or if it is another cluster's and this one has sources.
 func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 	comparesPersons := s.FollowsRecovery
@@ -53,14 +63,18 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 		}
 		comparesPersons = sources.Exists()
 	}
-	if hasOverlap := len(s.ConsistentSources) < len(s.SourceStates); !hasOverlap && !comparesPersons {
+	hasOverlap := len(s.ConsistentSources) < len(s.SourceStates)
+	if !hasOverlap && !comparesPersons {
 		return nil
 	}
-	return bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+	err := bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
 		return s.VisitRecords(func(record bulk.Record) error {
 			isShard := isChartShardKey(record.Key)
 			if isShard {
 				s.findOverlappedCharts(record.Plaintext)
+			}
+			if hasOverlap && getListDepartureTime(record.Plaintext) > s.BackupTime {
+				s.vacatedCharts.Store(chart.ParsePatientID(record.Key), true)
 			}
 			namesPersons := isShard || chart.IsPatientKey(record.Key)
 			showsChange := s.FollowsRecovery && (chart.ParsePatientID(record.Key) != "" || isLedgerShardKey(record.Key))
@@ -74,6 +88,10 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			}})
 		})
 	})
+	if err != nil || !s.FollowsRecovery || !s.hasSurvivor.Load() {
+		return err
+	}
+	return s.findReassignedLists(ctx)
 }
 
 // findOverlappedCharts adds the charts that have changed their persons during the export. Each list may be either person's.
@@ -89,6 +107,9 @@ func (s *ledgerGuard) findOverlappedCharts(saved envelope.Plaintext) {
 // comparePersons compares a list or a shard of the backup with the cluster's, unless the backup's is newer.
 func (s *ledgerGuard) comparePersons(ctx context.Context, saved bulk.Record) error {
 	current, err := s.store.Records.Read(ctx, saved.Key)
+	if err == nil && current.Exists() && !s.IsRestoredFromSameCluster(current) {
+		s.hasSurvivor.Store(true)
+	}
 	switch {
 	case errors.Is(err, records.ErrUndecryptable):
 		return nil
@@ -134,30 +155,89 @@ func (s *ledgerGuard) compareBindings(ctx context.Context, saved, current envelo
 	return err
 }
 
-// compareLists suspects the chart of a surviving list whose imported entries an import has all replaced, as a change of person does.
+// compareLists finds a surviving list from which a patient has left since the backup, without returning.
 func (s *ledgerGuard) compareLists(ctx context.Context, saved, current envelope.Plaintext) error {
-	if provenance.Decode(current).HasSameImports(provenance.Decode(saved)) {
+	if provenance.Decode(current).GetDepartureTime() <= provenance.Decode(saved).GetDepartureTime() {
 		return nil
 	}
 	savedURLs, currentURLs := listSourceURLs(saved.Value), listSourceURLs(current.Value)
 	isSaved := func(url string) bool { _, isFound := slices.BinarySearch(savedURLs, url); return isFound }
-	if len(currentURLs) == 0 || len(savedURLs) == 0 || slices.ContainsFunc(currentURLs, isSaved) {
+	if len(savedURLs) == 0 || slices.ContainsFunc(currentURLs, isSaved) {
 		return nil
 	}
-	return s.suspectChart(ctx, chart.ParsePatientID(saved.Key))
+	chartID := chart.ParsePatientID(saved.Key)
+	s.vacatedCharts.Store(chartID, true)
+	return s.suspectChart(ctx, chartID)
 }
 
 // suspectChart adds chartID to s.foreignCharts, unless its Patient or its chart shard has survived, which are better evidence.
 func (s *ledgerGuard) suspectChart(ctx context.Context, chartID string) error {
-	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
-	if err != nil || chart.HasEntries(patient.Value) {
-		return err
-	}
-	shard, isDamaged, err := readStateRecord(ctx, s.store, formatChartShardKey(plan.GetShard(chartID)))
-	if isSurvivor := shard.Exists() && !isDamaged && !s.IsRestoredFromSameCluster(shard); err == nil && !isSurvivor {
+	isLost, err := s.isPersonLost(ctx, chartID)
+	if isLost {
 		s.foreignCharts.Store(chartID, true)
 	}
 	return err
+}
+
+// isPersonLost reports whether neither the Patient nor the chart shard of chartID has survived.
+func (s *ledgerGuard) isPersonLost(ctx context.Context, chartID string) (bool, error) {
+	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
+	if err != nil || chart.HasEntries(patient.Value) {
+		return false, err
+	}
+	shard, isDamaged, err := readStateRecord(ctx, s.store, formatChartShardKey(plan.GetShard(chartID)))
+	isSurvivor := shard.Exists() && !isDamaged && !s.IsRestoredFromSameCluster(shard)
+	return err == nil && !isSurvivor, err
+}
+
+// findReassignedLists reads every list of each chart in the backup whose person is lost, because the lists of a
+// new person may have other types than the backup's. It adds the chart to s.foreignCharts if one shows a later reassignment.
+func (s *ledgerGuard) findReassignedLists(ctx context.Context) error {
+	var lostCharts sync.Map // has chart IDs as its keys
+	err := bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+		return s.VisitRecords(func(record bulk.Record) error {
+			if !chart.IsPatientKey(record.Key) {
+				return ctx.Err()
+			}
+			chartID := chart.ParsePatientID(record.Key)
+			return submit(bulk.Task{Run: func(ctx context.Context) error {
+				isLost, err := s.isPersonLost(ctx, chartID)
+				if isLost {
+					lostCharts.Store(chartID, true)
+				}
+				return err
+			}})
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return bulk.RunTasks(ctx, s.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
+		for chartID := range lostCharts.Range {
+			for _, resourceType := range chart.ResourceTypes {
+				key := chart.FormatKey(chartID.(string), resourceType)
+				if err := submit(bulk.Task{Run: func(ctx context.Context) error { return s.checkReassignmentTime(ctx, key) }}); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (s *ledgerGuard) checkReassignmentTime(ctx context.Context, key string) error {
+	list, err := s.store.ReadIfDecryptable(ctx, key)
+	if err == nil && provenance.Decode(list.Plaintext).GetReassignmentTime() > s.BackupTime {
+		s.foreignCharts.Store(chart.ParsePatientID(key), true)
+	}
+	return err
+}
+
+// isListReassigned reports whether the command changes the person of the chart of the list with key.
+func (s *bindingStage) isListReassigned(key string) bool {
+	s.stageMutex.Lock()
+	defer s.stageMutex.Unlock()
+	return s.reassignedCharts[chart.ParsePatientID(key)]
 }
 
 // listSourceURLs returns the sorted names of the imported entries of list, apart from Medications, which patients share.

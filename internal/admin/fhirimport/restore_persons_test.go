@@ -11,7 +11,6 @@ import (
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 func newNamedChartOfA(t *testing.T) *testCluster {
@@ -80,11 +79,10 @@ func TestSurvivingBindingShowsAnotherPerson(t *testing.T) {
 	restoreBesideNewList(t)
 }
 
+// s1chart-1
 func TestRestoreMixesNoPersonsAfterTheLossOfAllEvidence(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "restore-8", "expected one person", func(t *testing.T) {
-		restoreBesideNewList(t, formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("0"))))
-	})
+	restoreBesideNewList(t, formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("0"))))
 }
 
 func TestRestoreAfterLostDisksReplacesAFormerPersonThatHasSurvived(t *testing.T) {

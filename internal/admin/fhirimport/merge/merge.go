@@ -75,6 +75,9 @@ type Input struct {
 	Now      int64 // Unix microseconds
 	// ListTypes are added to the record, a chart's Patient, if it needs a write.
 	ListTypes envelope.ListTypes
+	// IsDeparturePass means that the merge only removes the entries of patients that leave the chart.
+	IsDeparturePass bool
+	IsReassigned    bool // the command changes the chart's person
 	Checks
 	Snapshot *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
 
@@ -266,6 +269,12 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
 	}
 	m.provenance.SetMark(m.Name, intent.WriteID)
+	if m.IsDeparturePass && m.result.IsChanged {
+		m.provenance.SetDepartureTime(intent.WriteID)
+	}
+	if m.IsReassigned {
+		m.provenance.SetReassignmentTime(intent.WriteID)
+	}
 	m.provenance.AddListTypes(m.ListTypes)
 	m.provenance.BackupTime = 0
 	m.result.Record = new(m.provenance.AttachToSuccessor(record, m.Version))

@@ -1,0 +1,173 @@
+package fhirimport
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+// losePersonRecords loses every record that names the person of chart 0, and the records with moreKeys.
+func (c *testCluster) losePersonRecords(moreKeys ...string) {
+	bindingKey := formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("0")))
+	c.loseRecords(append(moreKeys, patientKey, formatChartShardKey(plan.GetShard("0")), bindingKey)...)
+}
+
+// restoreUnlessOtherPerson fails for every error but backup.ErrOtherPerson.
+func (c *testCluster) restoreUnlessOtherPerson(saved *backup.Backup) {
+	c.t.Helper()
+	if _, err := c.Restore(c.t.Context(), saved, backup.RestoreOptions{}); !errors.Is(err, backup.ErrOtherPerson) {
+		requireNoError(c.t, err)
+	}
+}
+
+// checkAllergyIsNotEmpty fails if chart 0 has a Patient and an allergy list without entries.
+func (c *testCluster) checkAllergyIsNotEmpty() {
+	c.t.Helper()
+	if slices.Contains(c.listEmptyLists(), formatKey(0)) {
+		c.t.Errorf("%s reads as empty, expected its entry or no Patient", formatKey(0))
+	}
+}
+
+// s1chart-5
+func TestRestoreAfterLostDisksReturnsAChartWhoseEntriesWereReplaced(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	saved := c.beginBackup().Finish()
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("b", 0, "egg")).markComplete())
+	c.losePersonRecords()
+	c.restoreBackups(backup.RestoreOptions{}, saved)
+	c.checkCodes(patientKey, "A")
+	c.CheckLists("egg")
+}
+
+func TestRestoreAfterLostDisksReturnsAChartWhoseUnbindWasUndone(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	saved := c.beginBackup().Finish()
+	requireNoError(t, c.unbindUnderLock())
+	c.checkUndo("north-2", 0)
+	c.losePersonRecords()
+	c.restoreBackups(backup.RestoreOptions{}, saved)
+	c.checkCodes(patientKey, "A")
+	c.CheckLists("latex")
+}
+
+// s1chart-4
+func TestRestoreAfterLostDisksSkipsThePatientOfAVacatedList(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	saved := c.beginBackup().Finish()
+	requireNoError(t, c.unbindUnderLock())
+	c.loseRecords(patientKey)
+	for range 2 {
+		c.restoreUnlessOtherPerson(saved)
+		c.checkAllergyIsNotEmpty()
+	}
+}
+
+// s1chart-3
+func TestRestoreSkipsAPatientThatLeftDuringTheExport(t *testing.T) {
+	t.Parallel()
+	c, target := newNamedChartOfA(t), newNamedCluster(t, "new")
+	export := c.beginBackup()
+	export.AddRecords(patientKey)
+	requireNoError(t, c.unbindUnderLock())
+	target.restoreUnlessOtherPerson(export.Finish())
+	target.checkAllergyIsNotEmpty()
+}
+
+// exportDuringCommand runs command once the scan has read the record with triggerKey.
+func (c *testCluster) exportDuringCommand(triggerKey string, command func() error) *backup.Backup {
+	runOnce := sync.OnceValue(command)
+	scanned := *c.Connection
+	scanned.Records = scannedStore{c.Records, func(key string) {
+		if key == triggerKey {
+			_ = runOnce() // checked below
+		}
+	}}
+	result, err := (&backup.Cluster{Cluster: &scanned, Ledgers: c.Cluster}).ExportFile(c.t.Context(), backup.FileOptions{
+		Destination: atomicfile.Destination{Path: filepath.Join(c.t.TempDir(), "backup")}, StateDirectory: c.t.TempDir(),
+	})
+	requireNoError(c.t, err)
+	requireNoError(c.t, runOnce())
+	saved, err := backup.OpenBackup(c.t.Context(), result.Path, c.Keyring, nil)
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { saved.Close() })
+	return saved
+}
+
+// s1chart-3
+func TestExportReadsAVacatedListAfterItsPatient(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	lines := []string{formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")}
+	c.checkConflicts(c.newImport("north", lines...))
+	requireNoError(t, c.unbindUnderLock())
+	saved := c.exportDuringCommand(formatKey(0), func() error {
+		_, err := c.importUnderLock(c.newImport("north", lines...))
+		return err
+	})
+	target := newNamedCluster(t, "new")
+	target.restoreBackups(backup.RestoreOptions{}, saved)
+	target.CheckLists("latex")
+}
+
+// s1chart-7
+func TestOverwriteKeepsTheListTypesOfAPatient(t *testing.T) {
+	t.Parallel()
+	c := newNamedCluster(t, "own")
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
+	saved := c.beginBackup().Finish()
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	c.Memory.EditValue(patientKey, false, func(value []byte) []byte { return append(value, ' ') })
+	c.restoreBackups(backup.RestoreOptions{Overwrite: true, Keys: []string{patientKey}}, saved)
+	if types := envelope.FindListTypes(c.Memory.Records[patientKey].Provenance); !chart.HasListType(types, "AllergyIntolerance") {
+		t.Errorf("ListTypes = %x, expected AllergyIntolerance", types)
+	}
+}
+
+// 0.6 restore-17
+func TestBackupThatOverlappedAChangeOfPersonRestoresCompletely(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "restore-17", "expected a complete restore", func(t *testing.T) {
+		c, target := newNamedChartOfA(t), newNamedCluster(t, "new")
+		export := c.beginBackup()
+		export.AddRecords(formatKey(0))
+		requireNoError(t, c.reassignUnderLock())
+		if _, err := target.Restore(t.Context(), export.Finish(), backup.RestoreOptions{}); err != nil {
+			t.Errorf("error = %v, expected a complete restore", err)
+		}
+	})
+}
+
+// s1chart-1
+func TestRestoreMixesNoPersonsIfOnlyALaterImportsListSurvives(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "s1chart-1", "expected one person", func(t *testing.T) {
+		c := newNamedCluster(t, "own")
+		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
+		saved := c.beginBackup().Finish()
+		requireNoError(t, c.unbindUnderLock())
+		next := c.newImport("north", formatPatient(0, "B", 1990)).markComplete()
+		conflicts, err := c.importUnderLock(next)
+		requireNoError(t, err)
+		_, err = c.importUnderLock(next.resolveConflicts(merge.ConfirmIdentity, conflicts...))
+		requireNoError(t, err)
+		_, err = c.importUnderLock(c.newImport("north", formatAllergy("b", 0, "soy")))
+		requireNoError(t, err)
+		c.losePersonRecords()
+		c.restoreUnlessOtherPerson(saved)
+		c.checkOnePerson()
+	})
+}
