@@ -15,7 +15,7 @@ A list that import has recorded in its chart's `Patient` never reads as empty be
 - The gateway reads the `Patient` before each empty answer and each create anyway. It now answers 409 for an absent or deleted list whose bit is set.
 - A chart's listing describes records, for which a deletion is a true answer. So it reports a gap only for a named list that was never written.
 
-The order of the writes stays. The bits do not cover clients' own lists, the lists of one source that precede another source's `Patient` until their next import, or an outdated empty Bundle.
+The order of the writes stays. The bits do not cover clients' own lists, the lists of one source that precede another source's `Patient` until their next import, or an outdated empty Bundle, for which see [departures](binding-marks.md).
 
 ## Options
 
