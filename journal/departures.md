@@ -8,8 +8,8 @@ It names the patients by source and hash. The erasure of such a patient has the 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where is the boundary kept? | In a record of the chart | A mark in each list's provenance: every write, restore and revert must keep it, and a list whose entries left earlier gets no write. |
-| Which later versions are served? | The recorded one, and higher ones with a Commit | All higher ones: a failed write can have any ETag. |
-| Does the administrator read them? | Yes | No: a breached client could forge the record, and so prevent a `revert`. |
+| Which later versions are served? | The recorded one, and higher ones with a Commit from its generation or a later one | All higher ones: a failed write can have any ETag. |
+| Does the administrator read them? | Yes | No: a breached client could forge the record, and so hide the values that an operator needs. `revert` reports a conflict instead of restoring one. |
 | What holds in a cluster that a backup has filled? | Those lists' restored values are withheld. | The versions, which are another cluster's. |
 
 **Cost.** A departure reads the source's ledger once more, and each of its lists in the chart, and writes one record for each chart. A client's history call under `Patient/` reads one more record.

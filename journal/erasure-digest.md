@@ -14,7 +14,7 @@ An erasure used to be known only to the archive files that were open at that mom
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Which values of an erased key are served? | Those of an archive with the digest, which has only new data | None: new data under an erased key would have no history. Those above a version in the list: a failed write has a higher ETag, and a reader cannot tell a version's generation. |
-| What does a late erasure spare? | A version above the tombstone with a Commit from the record's current generation. The fact of a Commit now has its epoch; an older fact counts as epoch 0. | Nothing: a new archive would lose the history of new data. It still loses their uncertain and replaced versions. |
+| What does a late erasure spare? | A version above the tombstone with a Commit from the record's current generation. The fact of a Commit now has its epoch; an older fact counts as epoch 0, unless the archive has already applied that tombstone. | Nothing: a new archive would lose the history of new data. It still loses their uncertain and replaced versions. |
 | What if the log has no tombstone of a listed target? | An outdated archive stays outdated, and `erase status` names the target. | Erasing below the current version: any client can add a target to the cluster's list, and could so have a history destroyed. |
 | When does a backup follow an erasure? | Its own list has that erasure as finished. Export reads the list before its scan, and says so in the copy. | The clocks of two hosts. A backup of an earlier release needs both its list and its clock, because it may have read the list last. |
 | Which restored values survive a repetition? | Those of a backup for which the log has recorded that it follows the erasure | A value that `--overwrite` has restored names no backup, so its time is still compared. |

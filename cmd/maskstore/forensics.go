@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/forensics"
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/config"
@@ -94,11 +95,13 @@ func newAuditCommand() *cobra.Command {
 		Example: "  maskstore audit --patient 1042 --since 720h",
 	}
 	flags.configureCommand(command, func(ctx context.Context, store *records.Store) error {
-		listReads, subject := forensics.ListReadsByClient, flags.clientID
+		var report forensics.Report
+		var err error
 		if command.Flag("patient").Changed {
-			listReads, subject = forensics.ListReadsOfPatient, patientID
+			report, err = listReadsOfPatient(ctx, command, store, patientID, flags.since.Time)
+		} else {
+			report, err = forensics.ListReadsByClient(ctx, store, flags.clientID, flags.since.Time)
 		}
-		report, err := listReads(ctx, store, subject, flags.since.Time)
 		if err != nil {
 			return err
 		}
@@ -108,6 +111,17 @@ func newAuditCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("patient", "client")
 	command.MarkFlagsMutuallyExclusive("patient", "client")
 	return command
+}
+
+func listReadsOfPatient(
+	ctx context.Context, command *cobra.Command, store *records.Store, patientID string, since time.Time,
+) (forensics.Report, error) {
+	cluster, err := connectBulkCluster(command, bulk.Options{})
+	if err != nil {
+		return forensics.Report{}, err
+	}
+	defer cluster.Close()
+	return forensics.ListReadsOfPatient(ctx, store, cluster, patientID, since)
 }
 
 func newChangesCommand() *cobra.Command {

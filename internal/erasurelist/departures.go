@@ -35,6 +35,8 @@ type Departure struct {
 	ClusterID string
 	ETag      ETag
 	Patients  []SourcePatient // without those that are erased
+	// Generation is that of the list when it had ETag. A version from an earlier one can have a higher ETag.
+	Generation uint64
 }
 
 // Departures is the content of one chart's record.

@@ -48,6 +48,8 @@ type Entry struct {
 	IsCommitted bool `json:"is_committed,omitempty"`
 	IsReplaced  bool `json:"is_replaced,omitempty"`
 	IsErased    bool `json:"is_erased,omitempty"`
+	// CommitEpoch is an epoch that the Commit has not preceded.
+	CommitEpoch uint64 `json:"commit_epoch,omitempty"`
 	// Stored is the envelope, or nil if the archive lacks it.
 	Stored []byte `json:"stored,omitempty"`
 	// ErasureDigests, in a result of MergePages, has the ErasureDigest of each page with Stored.
@@ -103,6 +105,7 @@ func mergeEntries(entry, other Entry) Entry {
 	entry.ErasureDigests = slices.Concat(entry.ErasureDigests, other.ErasureDigests)
 	entry.WasStored = entry.WasStored || other.WasStored
 	entry.IsCommitted = entry.IsCommitted || other.IsCommitted
+	entry.CommitEpoch = max(entry.CommitEpoch, other.CommitEpoch)
 	entry.IsReplaced = entry.IsReplaced || other.IsReplaced
 	entry.IsErased = entry.IsErased || other.IsErased
 	if !entry.ETag.MatchesValue(entry.Stored) {

@@ -90,6 +90,8 @@ type HistoryEntry struct {
 	Base wire.Version `json:"-"`
 	// IsRewrite says that an import or a restore has stored the value of Base again, and changed only its provenance.
 	IsRewrite bool `json:"-"`
+	// CommitEpoch is that of history.Entry.
+	CommitEpoch uint64 `json:"-"`
 
 	link        baseLink
 	mayBeErased bool // see errMayBeErased

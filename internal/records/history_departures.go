@@ -55,10 +55,29 @@ func (s *Store) readDepartures(ctx context.Context, chartID string, limit *Memor
 	return departures, nil
 }
 
-// checkDepartures returns errDeparted unless record, which is the value of archived, has followed every departure from its list.
+// checkDepartures is checkFollowsDepartures for every caller but the administrator.
 func (s *Store) checkDepartures(record Record, archived history.Entry, loadDepartures departureLoader) error {
+	if s.coordinator.Identity().Role == pki.RoleAdmin {
+		return nil
+	}
+	return s.checkFollowsDepartures(record, archived, loadDepartures)
+}
+
+// MayPrecedeDeparture reports whether a client's history withholds record, which is a result of ReadArchivedVersion.
+// commitEpoch is that of its HistoryEntry, which has EffectApplied.
+func (s *Store) MayPrecedeDeparture(ctx context.Context, record Record, commitEpoch uint64) (bool, error) {
+	archived := history.Entry{ETag: record.Version.ETag(), IsCommitted: true, CommitEpoch: commitEpoch}
+	err := s.checkFollowsDepartures(record, archived, s.newDepartureLoader(ctx, nil))
+	if errors.Is(err, errDeparted) {
+		return true, nil
+	}
+	return false, err
+}
+
+// checkFollowsDepartures returns errDeparted unless record, which is the value of archived, has followed every departure from its list.
+func (s *Store) checkFollowsDepartures(record Record, archived history.Entry, loadDepartures departureLoader) error {
 	chartID := erasurelist.ParseChartID(record.Key)
-	if chartID == "" || s.coordinator.Identity().Role == pki.RoleAdmin {
+	if chartID == "" {
 		return nil
 	}
 	departures, err := loadDepartures(chartID)
@@ -67,8 +86,9 @@ func (s *Store) checkDepartures(record Record, archived history.Entry, loadDepar
 		return err
 	}
 	first := departure.ETag.ConvertToVersion()
-	// A failed write can have any ETag.
-	hasFollowed := archived.ETag == first || (first.Less(archived.ETag) && archived.IsCommitted)
+	// A failed write can have any ETag, and so can one that a recovery has lost.
+	isCommittedSince := archived.IsCommitted && archived.CommitEpoch >= departure.Generation
+	hasFollowed := archived.ETag == first || (first.Less(archived.ETag) && isCommittedSince)
 	if departure.ClusterID != s.coordinator.Map().ClusterID { // Only a restore can have brought those entries here.
 		hasFollowed = provenance.Decode(record.Plaintext).BackupTime == 0
 	}

@@ -84,7 +84,7 @@ func (e HistoryEvidence) BuildHistory(request HistoryRequest) (History, error) {
 }
 
 func (e HistoryEvidence) describeVersion(archived history.Entry) (HistoryEntry, error) {
-	entry := HistoryEntry{Version: archived.ETag, Time: archived.Time, Effect: EffectUncertain, Content: ContentMissing}
+	entry := HistoryEntry{Version: archived.ETag, Time: archived.Time, Effect: EffectUncertain, Content: ContentMissing, CommitEpoch: archived.CommitEpoch}
 	switch {
 	case archived.IsCommitted:
 		entry.Effect = EffectApplied

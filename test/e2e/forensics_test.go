@@ -135,3 +135,22 @@ func TestStolenWorkstationIsListedAndReverted(t *testing.T) {
 	runRevert("--since", earlierSince)
 	clinician.requireValue("edited", "after the revert")
 }
+
+// 0.6 user-14
+func TestAuditAddsNoReadToAChartThatDoesNotExist(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	since := time.Now().Format(time.RFC3339Nano)
+	commandLine{t, f.cluster.ClientConfigPath()}.requireExit(3, "get", "Patient/1/Condition")
+	listReaders := func(patientID string) (clientIDs []string) {
+		for _, row := range decodeOutput[forensics.Report](t, c.cli.run(nil, "audit", "--patient", patientID, "--since", since, "--json")).Rows {
+			clientIDs = append(clientIDs, row.Client)
+		}
+		return clientIDs
+	}
+	waitUntil(t, "the audit lists the read", func() bool { return len(listReaders("1")) > 0 })
+	listReaders("2")
+	f.putArchivedValue("marker", "follows the audit's reads")
+	if clientIDs := listReaders("1"); slices.Contains(clientIDs, "admin") {
+		t.Errorf("the readers are %q, expected no administrator", clientIDs)
+	}
+}

@@ -115,7 +115,7 @@ func (e *Eraser) applyEarlierErasures(ctx context.Context, log erasureLog, finis
 		}
 	}
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(log.Tombstones)), maps.Keys(found.stateKeys))
-	erasures, err := e.listArchivedErasures(ctx, log, slices.AppendSeq(keys, maps.Keys(log.FormerLists)), true)
+	erasures, err := e.listArchivedErasures(ctx, log, slices.AppendSeq(keys, maps.Keys(log.FormerLists)), bulk.Erasures{})
 	if err == nil {
 		_, err = eraseArchivedValues(ctx, outdated, erasures)
 	}
@@ -123,9 +123,13 @@ func (e *Eraser) applyEarlierErasures(ctx context.Context, log erasureLog, finis
 }
 
 // listArchivedErasures ends the erased versions of each key at its tombstone, at a departure, or else at its current version.
+// Only the keys of requested, and import's own records with them, lose their later versions too.
 func (e *Eraser) listArchivedErasures(
-	ctx context.Context, log erasureLog, keys []string, keepsLaterVersions bool,
+	ctx context.Context, log erasureLog, keys []string, requested bulk.Erasures,
 ) (erasures []history.Erasure, err error) {
+	isRequested := func(key string) bool {
+		return requested.HasKey(key) || len(requested.Patients) > 0 && bulk.IsStateKey(key)
+	}
 	var mutex sync.Mutex
 	addErasure := func(key string, below wire.Version, keepsLaterVersions bool) {
 		mutex.Lock()
@@ -135,7 +139,7 @@ func (e *Eraser) listArchivedErasures(
 	var unloggedKeys []string
 	for _, key := range keys {
 		if tombstone, isLogged := log.Tombstones[key]; isLogged {
-			addErasure(key, tombstone, keepsLaterVersions)
+			addErasure(key, tombstone, !isRequested(key))
 		} else if first, isFormer := log.FormerLists[key]; isFormer {
 			addErasure(key, first, true)
 		} else {
@@ -143,7 +147,7 @@ func (e *Eraser) listArchivedErasures(
 		}
 	}
 	err = e.visitRecords(ctx, unloggedKeys, func(_ context.Context, key string, current records.Record) error {
-		addErasure(key, current.Version, keepsLaterVersions)
+		addErasure(key, current.Version, !isRequested(key))
 		return nil
 	})
 	return erasures, err

@@ -174,6 +174,9 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 // finishErasures follows destroyData, which has erased the data of erasures in every archive of update.
 func (e *Eraser) finishErasures(ctx context.Context, log *erasureLog, update archiveUpdate, erasures bulk.Erasures) error {
 	finished := erasures.WithFinishTime(getTimeAfter(log.Erasures))
+	if err := e.markErasedPatients(ctx, log.Erasures.Merge(finished).Select(bulk.Erasure.IsFinished)); err != nil {
+		return err
+	}
 	if err := e.finishArchiveUpdate(ctx, *log, update, log.Erasures.Merge(finished)); err != nil {
 		return wrapArchiveError(err)
 	}
@@ -226,12 +229,16 @@ func (e *Eraser) destroyData(
 	if err != nil || e.defersArchives {
 		return 0, err
 	}
-	return e.erasePendingKeys(ctx, log, isRepetition)
+	if isRepetition {
+		erasures = bulk.Erasures{}
+	}
+	return e.erasePendingKeys(ctx, log, erasures)
 }
 
-func (e *Eraser) erasePendingKeys(ctx context.Context, log *erasureLog, keepsLaterVersions bool) (archiveCount int, err error) {
+// erasePendingKeys spares the later versions of the keys that requested does not cover, which earlier commands have left pending.
+func (e *Eraser) erasePendingKeys(ctx context.Context, log *erasureLog, requested bulk.Erasures) (archiveCount int, err error) {
 	if e.Archives != nil {
-		archived, err := e.listArchivedErasures(ctx, *log, log.PendingKeys, keepsLaterVersions)
+		archived, err := e.listArchivedErasures(ctx, *log, log.PendingKeys, requested)
 		if err == nil {
 			archiveCount, err = eraseArchivedValues(ctx, e.Archives(), archived)
 		}

@@ -68,6 +68,23 @@ func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, patients [
 	return err
 }
 
+// addUnfinishedFormerLists is addFormerLists for a repetition. That deletes the bindings of
+// unfinished erasures too, without which no later attempt could find their patients.
+func (e *Eraser) addUnfinishedFormerLists(ctx context.Context, log *erasureLog, state bulk.ErasedState) error {
+	unfinished := log.Erasures.SelectUnfinished()
+	if len(state.Patients) == 0 || len(unfinished.Patients) == 0 {
+		return nil
+	}
+	if e.ScanRecords == nil {
+		return ErrNeedsAdministrator
+	}
+	found := newFoundKeys(unfinished)
+	if err := e.searchServers(ctx, found); err != nil {
+		return err
+	}
+	return e.addFormerLists(ctx, log, state.Patients, found.stateKeys)
+}
+
 // clearDepartures empties the records of departures from the charts of erasures, once log has those charts' tombstones.
 func (e *Eraser) clearDepartures(ctx context.Context, log *erasureLog, erasures bulk.Erasures) error {
 	var keys, usedKeys []string

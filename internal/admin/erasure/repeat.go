@@ -36,7 +36,10 @@ func (e *Eraser) repeatErasures(ctx context.Context) (ambiguousKeys []string, er
 	if log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures); err != nil || log.Erasures.IsEmpty() {
 		return nil, err
 	}
-	deleteStaleRecords := func(bulk.ErasedState) (err error) {
+	deleteStaleRecords := func(state bulk.ErasedState) (err error) {
+		if err := e.addUnfinishedFormerLists(ctx, &log, state); err != nil {
+			return err
+		}
 		var staleKeys []string
 		if staleKeys, ambiguousKeys, err = e.findStaleKeys(ctx, log); err != nil {
 			return err
@@ -50,7 +53,7 @@ func (e *Eraser) repeatErasures(ctx context.Context) (ambiguousKeys []string, er
 }
 
 // UpdateArchives applies the finished erasures to the outdated archives, and then returns the result of CheckArchives.
-// It writes no record but the list of erasures.
+// It changes no value but the list of erasures.
 func (e *Eraser) UpdateArchives(ctx context.Context) error {
 	log, unlock, err := e.lockLog(ctx)
 	defer unlock()
@@ -60,9 +63,12 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 	if err == nil {
 		log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures)
 	}
+	if err == nil {
+		err = e.markErasedPatients(ctx, log.Erasures.Select(bulk.Erasure.IsFinished))
+	}
 	// An unfinished erasure may have yet to write its pending keys, and only its repetition does that.
 	if err == nil && len(log.PendingKeys) > 0 && log.Erasures.SelectUnfinished().IsEmpty() {
-		_, err = e.erasePendingKeys(ctx, &log, true)
+		_, err = e.erasePendingKeys(ctx, &log, bulk.Erasures{})
 	}
 	if err == nil {
 		err = e.updateOutdatedArchives(ctx, log)
@@ -85,8 +91,7 @@ func (e *Eraser) updateOutdatedArchives(ctx context.Context, log erasureLog) err
 // replaceDamagedList replaces the cluster's list with that of log if it cannot be decoded.
 func (e *Eraser) replaceDamagedList(ctx context.Context, log erasureLog) error {
 	return e.visitRecords(ctx, []string{bulk.ErasuresKey}, func(ctx context.Context, key string, current records.Record) error {
-		isUndecryptable := !current.Version.IsZero() && current.Key == "" && !current.Deleted
-		if !isUndecryptable && bulk.IsDecodable[bulk.Erasures](current.Plaintext) {
+		if !isUndecryptable(current) && bulk.IsDecodable[bulk.Erasures](current.Plaintext) {
 			return nil
 		}
 		value, err := bulk.EncodeState(&log.Erasures)

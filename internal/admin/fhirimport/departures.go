@@ -75,9 +75,17 @@ func (s *bindingStage) storeChartDepartures(ctx context.Context, chartID string,
 					patients = append(patients, patient)
 				}
 			}
-			departures.Lists[key] = erasurelist.Departure{ClusterID: s.ClusterID, ETag: etag, Patients: patients}
+			departures.Lists[key] = erasurelist.Departure{ClusterID: s.ClusterID, ETag: etag, Patients: patients, Generation: s.getGeneration(key)}
 		}
 		next.Value, err = bulk.EncodeState(&departures)
 		return next, err
 	})
+}
+
+// getGeneration returns 0 in a cluster without servers.
+func (s *bindingStage) getGeneration(key string) uint64 {
+	if s.store.Store == nil {
+		return 0
+	}
+	return s.store.Store.Map().Recovery.GetGeneration(s.store.Keyring.GetRecordID(key))
 }

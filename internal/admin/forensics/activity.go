@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -52,7 +53,7 @@ type Report struct {
 }
 
 // ListReadsOfPatient lists the reads of the records under a chart's prefix, and those of its lists even if they do not exist.
-func ListReadsOfPatient(ctx context.Context, store *records.Store, patientID string, since time.Time) (Report, error) {
+func ListReadsOfPatient(ctx context.Context, store *records.Store, cluster *bulk.Cluster, patientID string, since time.Time) (Report, error) {
 	keys, err := chart.ListKeys(patientID)
 	if err != nil {
 		return Report{}, err
@@ -65,7 +66,7 @@ func ListReadsOfPatient(ctx context.Context, store *records.Store, patientID str
 	if err != nil {
 		return Report{}, records.WrapArchiveError(err)
 	}
-	isComplete, err := search.searchServers(ctx)
+	isComplete, err := search.searchServers(ctx, cluster)
 	if err != nil {
 		return Report{}, err
 	}

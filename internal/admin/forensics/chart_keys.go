@@ -3,17 +3,22 @@ package forensics
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/repair/scan"
 )
+
+const listTimeout = 30 * time.Second
 
 // chartSearch finds the keys under a chart's prefix that were read. Only a record's value holds its key.
 type chartSearch struct {
@@ -44,25 +49,41 @@ func (s *chartSearch) searchArchives(ctx context.Context, since time.Time) (hist
 }
 
 // searchServers reads the records of which no archive has a value, and reports whether all were readable.
-func (s *chartSearch) searchServers(ctx context.Context) (isComplete bool, err error) {
-	var unidentified []wire.RecordID
+// A read appears in the audit of the record's own chart, so it skips the records that their partition does not list.
+func (s *chartSearch) searchServers(ctx context.Context, cluster *bulk.Cluster) (isComplete bool, err error) {
+	unidentified := map[uint32][]wire.RecordID{} // by partition
 	for id, isIdentified := range s.isIdentified {
-		if !isIdentified {
-			unidentified = append(unidentified, id)
+		if partition := cluster.Store.Map().GetPartition(id); !isIdentified {
+			unidentified[partition] = append(unidentified[partition], id)
 		}
 	}
 	var hasUnreadable atomic.Bool
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(concurrency)
-	for _, id := range unidentified {
+	lister := scan.NewLister(ctx, cluster.Coordinator, cluster.Store)
+	defer lister.Close()
+	for partition, ids := range unidentified {
 		reads.Go(func() error {
-			record, err := s.store.ReadByID(ctx, id)
-			if isUnreadable(ctx, err) || errors.Is(err, records.ErrUndecryptable) {
+			listedIDs, err := lister.ListPartition(partition, listTimeout)
+			if err != nil {
 				hasUnreadable.Store(true)
-				return nil
+				return ctx.Err()
 			}
-			s.addRecord(id, record.Key)
-			return err
+			for _, id := range ids {
+				if _, isListed := slices.BinarySearchFunc(listedIDs, id, wire.RecordID.Compare); !isListed {
+					continue
+				}
+				record, err := s.store.ReadByID(ctx, id)
+				switch {
+				case isUnreadable(ctx, err) || errors.Is(err, records.ErrUndecryptable):
+					hasUnreadable.Store(true)
+				case err != nil:
+					return err
+				default:
+					s.addRecord(id, record.Key)
+				}
+			}
+			return nil
 		})
 	}
 	err = reads.Wait()

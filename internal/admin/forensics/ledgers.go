@@ -6,6 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/records"
 )
 
 // LedgerGuard keeps a revert from contradicting import's own records. *fhirimport.RevertGuard implements it.
@@ -29,4 +30,16 @@ func checkLedgers(ctx context.Context, ledgers LedgerGuard, planned *step) error
 		return err
 	}
 	return nil
+}
+
+// checkDepartures makes planned a conflict if its target may have the entries of a patient who has left the chart since.
+func checkDepartures(ctx context.Context, store *records.Store, planned *step, target records.Record, commitEpoch uint64) error {
+	if !planned.restoresEntries {
+		return nil
+	}
+	mayPrecede, err := store.MayPrecedeDeparture(ctx, target, commitEpoch)
+	if mayPrecede {
+		planned.setConflict("a patient has left the chart since the earlier version")
+	}
+	return err
 }

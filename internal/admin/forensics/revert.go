@@ -184,6 +184,9 @@ func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s sus
 		}
 		planned.Key = earlier.Key
 		planned.restoresEntries = chart.HasEntries(earlier.Value)
+		if err := checkDepartures(ctx, store, planned, earlier, p.target.CommitEpoch); err != nil {
+			return nil, err
+		}
 	}
 	if store.GetRecordID(planned.Key) != id {
 		planned.Key = ""

@@ -257,6 +257,7 @@ func applyFact(entry *history.Entry, kindAndClientID, encodedTime []byte) {
 		entry.WasStored = true
 	case factCommitted:
 		entry.IsCommitted = true
+		entry.CommitEpoch = decodeFactEpoch(encodedTime)
 	case factErased:
 		entry.IsErased = true
 	case factReplaced:

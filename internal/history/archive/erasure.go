@@ -23,6 +23,9 @@ import (
 // maxCompactedGapBytes is the size of the other values that a compaction includes, rather than rewrite a file twice.
 const maxCompactedGapBytes = 64 << 20
 
+// commitFactBytes is the size of the fact of a Commit that has its epoch.
+const commitFactBytes = 16
+
 type erasureState struct {
 	// mutex is held exclusively by each step of an erasure, and shared by the additions of values.
 	mutex          sync.RWMutex
@@ -97,11 +100,27 @@ func (d database) isSpared(erasure history.Erasure, etag wire.Version) (bool, er
 	}
 	// The ETags that take effect within a generation never fall, so such a version has followed the tombstone.
 	commit, err := d.readKey(encodeFactKey(versionID{erasure.Record, etag}, factCommitted))
-	var epoch uint64
-	if len(commit) >= 16 {
-		epoch = binary.BigEndian.Uint64(commit[8:])
+	if commit == nil || err != nil {
+		return false, err
 	}
-	return commit != nil && epoch >= d.getGeneration(erasure.Record), err
+	if generation := d.getGeneration(erasure.Record); len(commit) >= commitFactBytes || generation == 0 {
+		return decodeFactEpoch(commit) >= generation, nil
+	}
+	// The Commit is from release 0.6.0. If this archive has applied the tombstone, it has marked every earlier version.
+	applied, err := d.readKey(encodeRecordKey(erasureTable, erasure.Record))
+	if err != nil || !bytes.HasPrefix(applied, appendETag(nil, erasure.Below)) {
+		return false, err
+	}
+	mark, err := d.readKey(encodeFactKey(versionID{erasure.Record, etag}, factErased))
+	return mark == nil, err
+}
+
+// decodeFactEpoch returns 0 for the fact of a Commit that release 0.6.0 has stored.
+func decodeFactEpoch(fact []byte) uint64 {
+	if len(fact) < commitFactBytes {
+		return 0
+	}
+	return binary.BigEndian.Uint64(fact[8:])
 }
 
 // visitErasedVersions calls visit for each key of table, which is factTable or valueTable, that erasure does not spare.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -149,5 +151,33 @@ func TestErasureDigestIsStoredOnlyByTheProcessThatHasErased(t *testing.T) {
 	_, err = a.ExchangeErasureState(state)
 	if digest := a.restartAfterKill().queryRecord(testRecord).ErasureDigest; err != nil || digest != state.Digest {
 		t.Errorf("after a kill the digest is %v, error %v; expected %v", digest, err, state.Digest)
+	}
+}
+
+// s1erase-8
+func TestRepeatedErasureSparesLaterCommitsOfAnEarlierRelease(t *testing.T) {
+	for name, hasAppliedTombstone := range map[string]bool{"applied tombstone": true, "missed tombstone": false} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup(t)
+			a := g.openArchive()
+			g.beginGeneration()
+			a.readJournals(allMembers)
+			g.writeValue(testRecord, 1)
+			tombstone := g.writeValue(testRecord, 2)
+			a.readJournals(allMembers)
+			if hasAppliedTombstone {
+				a.eraseRecord(testRecord, tombstone)
+			}
+			later := g.writeValue(testRecord, 3)
+			a.readJournals(allMembers)
+			commitWithoutEpoch := make([]byte, 8)
+			g.check(a.database.Set(encodeFactKey(versionID{testRecord, later.ETag()}, factCommitted), commitWithoutEpoch, pebble.NoSync))
+			g.check(a.eraseValues(t.Context(), []history.Erasure{{Record: testRecord, Below: tombstone, KeepsLaterVersions: true}}))
+			if hasAppliedTombstone {
+				a.checkValues(testRecord, later, tombstone)
+			} else {
+				a.checkValues(testRecord, tombstone)
+			}
+		})
 	}
 }

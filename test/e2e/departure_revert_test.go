@@ -1,0 +1,102 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+const misfiledListKey = "Patient/3/Condition"
+
+// importMisfiledCondition imports a condition of south's patient 7 into the chart 3, which has an allergy from north.
+func (c editedCluster) importMisfiledCondition(conditionID string) {
+	writeFile := func(name, text string) string {
+		path := filepath.Join(c.t.TempDir(), name)
+		requireNoError(c.t, os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	allergy := `{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
+	c.cli.run(nil, "import", "--source", "north", writeFile("north.ndjson", allergy))
+	condition := `{"resourceType":"Condition","id":"` + conditionID + `","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`
+	patient := `{"resourceType":"Patient","id":"7","name":[{"family":"Birch"}],"birthDate":"1971-04-12"}`
+	imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap",
+		"--patient-map", writeFile("map.csv", "source_id,patient_id\n7,3\n"), writeFile("south.ndjson", patient+"\n"+condition))
+	requireSubstrings(c.t, imported.stdout, "run south-")
+}
+
+func (c editedCluster) requireWithheldVersion(version maskstore.Version) {
+	if record, err := c.client.GetVersion(c.t.Context(), misfiledListKey, version); !errors.Is(err, maskstore.ErrVersionNotKept) {
+		c.t.Errorf("a client has read %q, error %v; expected ErrVersionNotKept", record.Value, err)
+	}
+}
+
+// s1erase-2
+func TestRevertReturnsNoEntryOfAPatientWhoHasLeftTheChart(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	bundleDirectory := filepath.Join(t.TempDir(), "stolen")
+	c.cli.requireExit(0, "bundle", "client", "--id", "stolen", "--site", f.cluster.Servers[0].Site, "--dir", bundleDirectory)
+	c.importMisfiledCondition("first")
+	f.readWholeHistory(misfiledListKey)
+	since := time.Now().Format(time.RFC3339Nano)
+	commandLine{t, filepath.Join(bundleDirectory, "client.toml")}.requireExit(0, "delete", misfiledListKey)
+	f.readWholeHistory(misfiledListKey)
+	c.cli.requireExit(0, "cert", "revoke", "stolen")
+	c.cli.run(nil, "import", "undo", "south-1")
+	c.cli.putValue("Patient/3/Patient", `{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Patient","id":"3"}}]}`)
+	requireSubstrings(t, c.cli.requireExit(6, "revert", "--client", "stolen", "--since", since).stdout, "a patient has left the chart")
+	c.cli.requireExit(3, "get", misfiledListKey)
+}
+
+// s1erase-3
+func TestDepartureAfterARecoveryWithholdsTheLostVersions(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	c.importMisfiledCondition("first")
+	copies := c.copyDisks()
+	for _, conditionID := range []string{"second", "third", "fourth"} {
+		c.importMisfiledCondition(conditionID)
+	}
+	lost := f.readWholeHistory(misfiledListKey).Entries[0].Version
+	c.recoverFromCopies(copies, "--accept-data-loss")
+	requireSubstrings(t, c.cli.run(nil, "import", "unbind", "--source", "south", "7").stdout, "2 removed")
+	c.requireWithheldVersion(lost)
+}
+
+func TestHistoryWithholdsAnEditedEntryOfAPatientWhoHasLeftTheChart(t *testing.T) {
+	knownbug.ExpectFailure(t, "s1erase-6", "a client has read .*secret", func(t *testing.T) {
+		c, f := startArchivedCluster(t)
+		c.importMisfiledCondition("first")
+		list, err := c.client.Get(t.Context(), misfiledListKey)
+		requireNoError(t, err)
+		edited := strings.Replace(string(list.Value), "secret", "secret, edited", 1)
+		c.cli.requireExitWithInput(0, strings.NewReader(edited), "put", "--if-version", list.Version.String(), misfiledListKey)
+		c.cli.run(nil, "import", "unbind", "--source", "south", "7")
+		kept := f.readWholeHistory(misfiledListKey).Entries[0].Version
+		c.cli.putValue(misfiledListKey, `{"resourceType":"Bundle","type":"collection"}`)
+		c.requireWithheldVersion(kept)
+	})
+}
+
+// s1erase-7
+func TestErasureKeepsTheNewHistoryOfAnotherPendingKey(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	c.cli.putValue("first", "erased")
+	c.cli.putValue("second", "erased")
+	c.cli.requireExit(0, "erase", "--key", "first", "--yes")
+	// A repetition that has not reached every archive leaves its keys pending.
+	logPath := filepath.Join(c.Directory, "admin", "erasures.json")
+	log, err := os.ReadFile(logPath)
+	requireNoError(t, errors.Join(err, os.WriteFile(logPath, append([]byte(`{"pendingKeys":["first"],`), log[1:]...), 0o600)))
+	for _, value := range []string{"new", "newer"} {
+		f.putArchivedValue("first", value)
+	}
+	c.cli.requireExit(0, "erase", "--key", "second", "--yes")
+	if count := f.countEarlierValues("first"); count != 1 {
+		t.Errorf("the other key has %d earlier values, expected 1", count)
+	}
+}
