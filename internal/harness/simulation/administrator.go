@@ -55,6 +55,7 @@ func (h *host) runRecover(options recovery.RecoverOptions) (recovery.Summary, er
 	}
 	h.sim.counts[CountRepeatedRecoveries] += min(h.store.Map().Recovery.CountSuspendedPartitions(), 1)
 	observer := &listingObserver{host: h}
+	defer trackRecoverableAttempts(h.sim.records)()
 	summary, err := recovery.Recover(observer, options)
 	if errors.Is(err, recovery.ErrUncheckedSurvivors) && (observer.recovering == 0 || (observer.active|observer.recovering).Len() <= h.sim.thresholds.Exclusion) {
 		h.sim.reportViolation(ViolationFailure, "recover leaves a group to the agents, although only servers %b are active and %b recovering", observer.active, observer.recovering)

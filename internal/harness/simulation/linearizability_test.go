@@ -110,3 +110,21 @@ func TestUnfinishedWriteExplainsARefusalOnlyAsTheBaseOfALaterVersion(t *testing.
 		}
 	}
 }
+
+func TestWriteWithoutAnEntryExplainsNoReadBeforeItsCall(t *testing.T) {
+	for isReadEarlier, expected := range map[bool]porcupine.CheckResult{false: porcupine.Ok, true: porcupine.Illegal} {
+		r, version := new(record), wire.Version{Counter: 1}
+		read := r.beginAccess(kindRead)
+		if isReadEarlier {
+			r.endAccess(read, version)
+		}
+		r.historyClock++
+		r.addBlindWrite(version, []byte("value"))
+		if !isReadEarlier {
+			r.endAccess(read, version)
+		}
+		if actual := r.checkHistory(); actual != expected {
+			t.Errorf("isReadEarlier is %t: result is %s, expected %s", isReadEarlier, actual, expected)
+		}
+	}
+}

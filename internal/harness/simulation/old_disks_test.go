@@ -159,7 +159,6 @@ func TestNewDisksThatAnAgentHasNotSeenServeAreNotOld(t *testing.T) {
 		wipeDisks(holder)
 		s.requireRecovery(latest)
 	}
-	s.runFor(publicationTime)
 	present.stop()
 	s.restartAllServers()
 	s.startAgent(options)

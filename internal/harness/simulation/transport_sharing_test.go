@@ -22,16 +22,31 @@ func TestReadBesideAnUploadSurvivesANewFirewall(t *testing.T) {
 	})
 }
 
+// newReadBesideABlockedDownload starts a download on a slow link and blocks datagrams. It returns a read of another record.
+func (s *loadScript) newReadBesideABlockedDownload() *execution {
+	s.measureSeconds(s.addClient().newWrite(s.records[0], 4_000_000))
+	s.applySlowLink(slowLinkCase{4_000_000, 4000, time.Second, false}) // The simulated streams would fill a shorter queue.
+	s.workstation.newRead(s.records[0], register.ReadOptions{}).start(2 * time.Minute)
+	s.runFor(5 * time.Second)
+	s.blockDatagrams(s.servers...)
+	return s.workstation.newRead(s.records[1], register.ReadOptions{})
+}
+
 func TestReadBesideADownloadSurvivesANewFirewall(t *testing.T) {
 	knownbug.ExpectFailure(t, "slow-link-2", "the read's time in seconds is .* expected at most", func(t *testing.T) {
 		runScripts(t, groupTopology, func(s *loadScript) {
-			s.measureSeconds(s.addClient().newWrite(s.records[0], 4_000_000))
-			s.applySlowLink(slowLinkCase{4_000_000, 4000, time.Second, false}) // The simulated streams would fill a shorter queue.
-			s.workstation.newRead(s.records[0], register.ReadOptions{}).start(2 * time.Minute)
-			s.runFor(5 * time.Second)
-			s.blockDatagrams(s.servers...)
-			s.expectAtMost("the read's time in seconds", s.measureSeconds(s.workstation.newRead(s.records[1], register.ReadOptions{})), 9)
+			s.expectAtMost("the read's time in seconds", s.measureSeconds(s.newReadBesideABlockedDownload()), 9)
 		})
+	})
+}
+
+// This limit keeps slow-link-2 from getting worse.
+func TestReadWithoutADeadlineEndsBesideADownloadBehindANewFirewall(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		read := s.newReadBesideABlockedDownload()
+		startedAt := s.now
+		s.runUntil(time.Minute, read.start(0).hasSucceeded)
+		s.expectAtMost("the read's time in seconds", (s.now - startedAt).Seconds(), 15)
 	})
 }
 
