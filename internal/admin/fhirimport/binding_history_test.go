@@ -83,6 +83,8 @@ type historyRunner struct {
 	savedConflicts []merge.Conflict
 	savedBackup    *backup.Backup
 	savedValue     []byte // of the Patient record of chart 0
+	// mayFinishUnbinding means that an unbinding may have been killed and not repeated.
+	mayFinishUnbinding bool
 }
 
 func (r *historyRunner) runLines(lines []string) {
@@ -389,7 +391,7 @@ func (r *historyRunner) runAfterDryRun(command historyCommand, before map[string
 	actions := compareEntries(before, r.readAllEntries())
 	for name, action := range reportedActions {
 		// An import that finishes an interrupted unbinding removes an entry, and may add it again.
-		if action == merge.ActionRemove+merge.ActionAdd && actions[name] != merge.ActionRemove && hasEntry(before, name) {
+		if r.mayFinishUnbinding && action == merge.ActionRemove+merge.ActionAdd && actions[name] != merge.ActionRemove && hasEntry(before, name) {
 			actions[name] = action
 		}
 	}

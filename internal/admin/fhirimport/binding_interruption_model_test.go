@@ -137,9 +137,15 @@ func TestNoInterruptedCommandMixesTwoPersons(t *testing.T) {
 
 func TestRestoreDuringAKilledSwapMixesNoPersons(t *testing.T) {
 	t.Parallel()
-	runBiasedModel(newMemoryCluster(t), rand.New(rand.NewPCG(1003313, 0)), map[string]int{})
+	counts := map[string]int{}
+	// Import refuses the swap of the first seed. In the others, a restore overlaps an interrupted change of bindings.
+	for _, seed := range []uint64{1003313, 88, 93, 120, 142} {
+		runBiasedModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)), counts)
+	}
+	if counts["overlapping restores"] == 0 {
+		t.Errorf("the step counts are %v, expected a restore that overlaps a change of bindings", counts)
+	}
 
-	// Import refuses that seed's swap, so no restore overlaps it.
 	c := newInterruptedUnbinding(t)
 	_, err := c.Restore(t.Context(), newChartOfA(t).beginBackup().Finish(), backup.RestoreOptions{Overwrite: true})
 	if !errors.Is(err, errRestoreOverlaps) {

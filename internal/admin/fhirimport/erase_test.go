@@ -28,7 +28,7 @@ type erasureFixture struct {
 	last   testImport // north-3
 }
 
-var patientRequest = erasure.Request{PatientIDs: []string{"0"}, AllowsUnknown: true}
+var patientRequest = erasure.Request{PatientIDs: []string{"0"}}
 
 func newErasureFixture(t *testing.T) erasureFixture {
 	f := erasureFixture{testCluster: newNamedCluster(t, "first")}
@@ -210,7 +210,9 @@ func TestErasureDuringARestoreMustBeRepeated(t *testing.T) {
 	f.Memory.InterceptWrite = func(key string, write func() error) error {
 		if key != commandlock.Key {
 			f.Memory.InterceptWrite = nil
-			f.erasePatient() // without the lock, as an earlier release does
+			// It runs without the lock, as an earlier release does, and before the patient's first record exists.
+			_, err := f.eraser.Erase(t.Context(), erasure.Request{PatientIDs: patientRequest.PatientIDs, AllowsUnknown: true})
+			requireNoError(t, err)
 		}
 		return write()
 	}

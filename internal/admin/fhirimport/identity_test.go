@@ -256,7 +256,7 @@ func TestNothingAfterAKilledSwapMixesTwoPersons(t *testing.T) {
 			c.checkError(c.addPatientMap(c.newImport("south", slices.Concat(lines, []string{latex})...), "7,1", "8,0"), nil)
 		},
 		"the former map": func(c *testCluster, _ *backup.Backup) {
-			runner := &historyRunner{testCluster: c, imports: map[string]testImport{}}
+			runner := &historyRunner{testCluster: c, imports: map[string]testImport{}, mayFinishUnbinding: true}
 			runner.runAfterDryRun(runner.parseCommand("north", []string{"map=7:0,8:1", "complete", "8=B", "8:latex", "dismiss"}), c.readAllEntries())
 		},
 	} {
