@@ -464,6 +464,71 @@ The model-run tester of [the final check](independent-check-0.6-final.md), which
 | The binding models and `TestNothingAfterAKilledSwapMixesTwoPersons` (cfa4ae77) | A restore may be refused while a change of bindings is unfinished. | Accepted. The checks of the charts are unchanged, refused restores do not count as coverage, and a new seed requires the refusal. **Slightly weaker:** nothing checks that a refusal was due. The models draw only `--overwrite`, so **they do not test the plain restore that stays allowed at that moment.** |
 | The renewal in `test/fhir-clients` (cfa4ae77) | The copy with a reference must be refused, and the renewal contains its drug. | As strict for today's API. It no longer shows that import keeps a Medication which only a client's entry references. |
 
+## Changes since release 0.6.0
+
+A model-run second reader, which wrote none of these changes, read the removed and changed lines of the tests, the harness and `.ci/run` from cde44df9 to c0a3536d.
+No existing scenario file changed. A verdict rests on reading unless it names a run. Nobody else has read the reader's own restorations.
+
+### The simulator and the write protocol
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `selectRecoveredAttempts` (checker-1) | After any `recover`, an earlier attempt of an unfinished blind write could take effect. | **Too wide. Narrowed.** It also excused an attempt that had taken effect before the recovery, or was sealed after it, and it had no test. `TestOnlyARecoveryExplainsAnEarlierAttemptOfAWrite` rejects both. At f6e8a327, seed 610231150 fails without the narrowed rule and passes with it. The 2,000 seeds of CI pass. |
+| `TestSeedsOfOpenBugs` | Deleted, because longer replies give its four seeds other runs | Accepted. At f6e8a327 all four fail, and both of simulator-42 pass with the change in `prepare_ballot.go` alone. The fix of checker-2 was not replayed at its old run, but the checker has lost its excuse for clocks. All four pass today, which proves little. **No seed guards simulator-42**; `TestLateAttemptAlignsThePromisesWithoutALongerWait` checks its cause. |
+| `TestNewDisksThatAnAgentHasNotSeenServeAreNotOld` | The refilling agent records positions, and ran 4 s longer. | **Weaker, and partly restored.** The test passes without the 4 s, which are gone. Its former script fails with a timeout: disks that an agent of release 0.6.0 has refilled stay inactive if all servers restart before a current agent polls them. That is [a cost of shared positions](shared-positions.md#what-it-costs), and no test shows it. |
+| `TestOldDisksWithoutSavedPositionsServeNoOldValue` | This expected failure runs 20 s before its assertion. | As strict for its symptom, which the checker reports throughout. Once KB9 is fixed, the wait should go, because service during it would not fail the last assertion. |
+| `mayForgetRequests`; the order of failed patches, confirmed values and valid tables | One excuse is gone, and three checks are new. | Stricter |
+| The workload and the liars | Some seeds keep values, repeat patches or page without end. Clocks differ by years, agents lose their positions, and liars replay tables. | Stricter, except that these replace other draws: in an eighth of the seeds the workload's ordinary Updates change no value, and in a sixteenth the liars' Prepare replies are endless pages. |
+| `TestFloorWaitsForMembersThatHaveKeptTheirTerms`; `TestRestartedServerIsNoSourceBeforeItsDiskIsChecked` | Every server is checked; no saved position is needed. | Stricter |
+| The two scripts of snapshots, and the daemon's tests of positions | They use the new entry type. | As strict. The released file's bytes are still compared. |
+| Four mutations | They quote the new source. | As strict. `mutate` catches each, and also `floor-needs-no-witness`. |
+| `TestPatchesOfABatchApplyInOrderOfTheirTimes` | Replaced by `TestFailedPatchPrecedesThoseThatBeganLater` | Stricter. The order by clients' clocks was the bug, and the successor has opposing clocks and two liars. |
+| The engine's mock server, and `TestOnlyOverBSlowMembersLimitAClient` | Replies report a backlog. | Accepted, with the same limits. Delay alone no longer limits a client, and `TestLongerRouteFailsNoCall` checks that. |
+
+### Import, restore and erasure
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| The operator's model: `followsRemovedPatient` | A new conflict is allowed beside one about the removal of that chart's Patient. | **An exception, and accepted.** It needs that detail and that other conflict, and the charts are still compared after the resolution. It applied 10 times in 300 seeds. The model does not require the conflict; `TestEditedPatientNeverOutlastsItsAllergiesUnmarked` checks the mark. |
+| The operator's model: `editedMedications` | An edit of a prescription whose Medication changes is a conflict, whose resolution gets the prescription's line. | Accepted. The former expectation was s1client-2. **The model does not test that resolution without an export.** |
+| The operator's model: `vacateClaimedCharts` | The operator unbinds patients before a swap. | Accepted, because import refuses a swap in one command. **Slightly weaker:** any conflict of the unbinding in a vacated chart is resolved without a check that it was due. |
+| The operator's model: `restoreOverlappingBackup` | After seed 300050 had failed, it skips the backup if an unbound patient maps to a vacated chart. | **Weaker, and left.** That skipped 2 of 93 backups in 300 seeds, and also applies long after the unbinding. The model's export does not start again as the real one does, which `TestExportStartsAgainIfAChartChangesItsPerson` checks for one sequence. |
+| `runAfterDryRun` | Any command could report the removal and addition of one entry. | **Too wide. Narrowed** to the one test that leaves a killed unbinding. The histories pass without it. |
+| `TestRestoreDuringAKilledSwapMixesNoPersons` | No seed had to reach an overlapping restore. | **Weaker. Restored** with four further seeds. The new fixed case stays. |
+| The histories of swaps, `TestNothingAfterAKilledSwapMixesTwoPersons`, `TestMarkFollowsItsPatientThroughSwaps`, and the dry run of a swap | An unbinding precedes the swap, or the patients move to free charts. | As strict. A history requires the new refusal, and each write of both commands is still a point of a kill. |
+| `patientRequest` | Every test that used it allowed an unknown patient. | **Too wide. Narrowed** to `TestErasureDuringARestoreMustBeRepeated`. |
+| `resolveReference` | It ignores a reference's version. | **Weaker, and left.** FHIR would then compare that version with `meta.versionId`, which the test's Medication lacks. `TestVersionedReferenceGetsNoOtherVersion` covers Medications that have one. |
+| `TestUndoRevertsAMedicationInTheListsOfLaterRuns`; the marks on withheld lists; the counts in `TestRestoreIntoAnotherCluster` | They expect a conflict, a mark, and one more stored record. | As strict. The new values are exact, and the final entries are the same. |
+| Three tests beside the command lock | They ignore or put back its record. | Accepted. Two of them now stand for a command of an earlier release. |
+| Given names, `--base-url`, `--no-erasure-log`, a Goal's note and a history's `Since` | The inputs meet new preconditions. | As strict. No expectation changed. |
+
+### The gateway, history and CI
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestCloseDoesNotWaitForTheHandshakeOfAPausedServer` | A new test overwrote it by mistake (f0307229). | **Lost, and restored** by its author (91ca003d). Every other deleted test has a successor or a verdict. |
+| `internal/corelock`; the timeouts in `.ci/run` | Packages with real-time loads run alone, with one parallel test for four cores. A package gets 40 minutes instead of 30, and 30 instead of 15 under the race detector. | Accepted. No test's limit, rate or seed changed, results are no longer cached, and more packages run under the detector. **It removes the contention under which KB41 showed, and fixes none of those failures.** |
+| `TestStolenWorkstationIsListedAndReverted` | The allowance for blind writes is gone. | Stricter, and exact again. Three runs of three passed on four busy cores. |
+| `TestEveryRequestThatCanReturnAValueIsARead` | A Query counts only if its reply has a value, and a Fetch only if it asks for one. | Accepted. A server sends no value for `ValueNone`, so each disclosed value is still journaled. A Query that finds a record absent is not. |
+| `TestHistoryHasEveryAcknowledgedWriteOrNamesTheGap` | It compares 8 bytes of the forged digest. | Stricter. The whole digest could no longer have matched. |
+| `TestConcurrentFHIRCreates`; `TestWatchRefusesAnAmbiguousRequest`; the bytes after an update | Equal creates are one, "replaced" is a valid ETag, and the Bundle has an extension. | As strict for today's API. Eight distinct keys must give eight resources. |
+| `TestChartHasOnePatient`; `FuzzCreatedResourceIsServedAsSent`; the repeated write's version | A successor with more cases, and two exact comparisons | Stricter |
+| The archive's fixtures; `TestCursorDropsOnlyWholeExpiredFrames`; `TestRemovedSiteLosesAccess` | New facts, hooks and parameters; a message that also counts expired certificates | As strict |
+| The commit of release 0.5.0 | 24b5981d instead of 0a242f6a | Accepted. It is the commit that release 0.6.0 names. The other is not in the repository, so the two were not compared. |
+| The test of the released list of erasures (d16da230) | It checks the list's entries, and no longer restores a backup first. | **Narrower** than its first form. It does not show that an erasure by release 0.6.0 outlasts a restore. |
+| A tester's script of FHIR load, which is not in the repository | After one failure it attributes audit entries by gateway and port. | **Not confirmed.** The explanation is plausible, but the failing run's logs are gone. |
+
+### Earlier changes that had no verdict
+
+| ID | Verdict |
+|---|---|
+| 0.6 listed-43 | The change of `fault-onset` is [reviewed above](#the-last-changes-before-release-060), and 054faf71 only added limits to the two overload scenarios. None was run here, so **the missed limit of `overload-queue` stands.** |
+| 0.6 listed-44 | Closed. [The cause is fixed](bugs/audit-lists-blind-writes-as-reads.md), and the test is exact. |
+| 0.6 listed-45 | Accepted. The two cases of `revert` now expect a conflict, which overwrites nothing. The archive's test erases more values, but calls the database instead of `Archive.Erase`. The five seeds must pass again. The moves of the 0.5.0 commit changed only import and its pages. |
+| 0.6 listed-46 | `register/write_test.go` is as strict: the maximum counter's test moved to the proposer, and `IsSuperseded` went with its test. The upgrade's tests still check the history through both steps. They are **narrower**: no server is killed around `finish-upgrade`, only a missing write quorum must refuse it, a program of 0.4.0 may fail with any "unavailable", and no rolling upgrade starts at 0.6.0. 8aafa8a8 is confirmed above. **The bodies of the 36 deleted files are still unread.** |
+| 0.6 listed-47 | `TestWriteWithoutAnEntryExplainsNoReadBeforeItsCall` now tests `calledAt`. **The other allowances remain** as their rows describe them. |
+| 0.6 listed-48 | slow-link-1 and slow-link-3 pass at their original limits. slow-link-2 now has a passing limit of 15 s for a read without a deadline, which takes 13.1 to 13.3 s. `TestSettleWaitsForACommitThatItsFetchOvertakes` shows only that `settle` succeeds while Commits are held for 100 ms. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
@@ -471,6 +536,7 @@ No seed ends in an excused stall, and `settle` and `recover` get nothing from th
 - `settle` and `recover` may run once the injected faults exceed the limits in `docs/guarantees.md`. At n=4b+1 and 4b+3 that always holds for `settle` while only q servers answer.
   A server counts as faulty for the whole run, even after it was refilled. In 8,000 seeds, `recover` ran 84 times.
 - At `recover`, a write that no correct server holds is forgotten. The rest of its record's history is checked.
+  It may restore an earlier attempt of an unfinished blind write, if no other attempt of that write takes effect.
 - A change is given up if a new server lies and refuses the map. At n=5 and 7, which `init` refuses, the liars stop before a change must finish.
 - When the faults end, full disks get space, and the agents get the latest map, as in 0.1.0. Recovery from a full disk has only the replica's tests.
 - The seeds draw all nine sizes from 4b+1 to 4b+3. A third have n=5 or 7, and half have no conditional write.

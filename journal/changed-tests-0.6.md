@@ -26,10 +26,10 @@ The fourth rule, that a patch checks its guard before it is announced, still has
 | `TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite`, `TestRepeatedRecoverKeepsAStaleRecordUndecided` | **A behavior went with them.** `recover` reports such a record as "may be stale", and no longer leaves it undecided. [The deletion's entry](deleting-the-old-protocol.md) says so. It lies beyond the fault model. |
 | `TestActivationNeedsNoAgentForTheFirstWrite`, and the first floors in `TestFloorsOfAllPartitionsArriveOverASlowLink` | **A behavior went with them**, on purpose: writes after `finish-upgrade` now wait for an agent. |
 | The dry run in `restore_pending_test.go` | Weaker. A dry run no longer lists a record whose interrupted write no read shows. That matches the code under ballots. |
-| `TestWriteOfUnknownOutcomeIsDatedByItsCall` | Weaker. It tested the simulator's checker, whose `calledAt` now has no direct test. |
+| `TestWriteOfUnknownOutcomeIsDatedByItsCall` | Weaker. It tested the simulator's checker, whose `calledAt` has since got `TestWriteWithoutAnEntryExplainsNoReadBeforeItsCall`. |
 | `TestSettleWaitsForACommitThatItsFetchOvertakes` | It probably tests little, because `settle` now installs its choice, and awaits no Commit. |
 | `TestReleasedCookiesNeedNoHandshake` | It covers only cookies of release 0.5.0, which is the only earlier one that can connect. |
-| slow-link-1, slow-link-2 and slow-link-3 | Each kept its original limit as an expected failure. slow-link-1 and slow-link-3 have since been fixed, and pass at those limits. **Weaker until it is fixed:** slow-link-2 has no passing limit, so it can get worse unnoticed. |
+| slow-link-1, slow-link-2 and slow-link-3 | Each kept its original limit as an expected failure. slow-link-1 and slow-link-3 have since been fixed, and pass at those limits. **Weaker until it is fixed:** the passing limit of slow-link-2 is 15 s instead of 9 s. |
 
 ## The checker's allowance for simulator-42: 8668b7e2
 
