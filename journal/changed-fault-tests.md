@@ -466,7 +466,7 @@ The model-run tester of [the final check](independent-check-0.6-final.md), which
 
 ## Changes since release 0.6.0
 
-A model-run second reader, which wrote none of these changes, read the removed and changed lines of the tests, the harness and `.ci/run` from cde44df9 to c0a3536d.
+A model-run second reader, which wrote none of these changes, read the removed and changed lines of the tests, the harness and `.ci/run` from cde44df9 to 1d3b4570.
 No existing scenario file changed. A verdict rests on reading unless it names a run. Nobody else has read the reader's own restorations.
 
 ### The simulator and the write protocol
@@ -497,6 +497,7 @@ No existing scenario file changed. A verdict rests on reading unless it names a 
 | `TestRestoreDuringAKilledSwapMixesNoPersons` | No seed had to reach an overlapping restore. | **Weaker. Restored** with four further seeds. The new fixed case stays. |
 | The histories of swaps, `TestNothingAfterAKilledSwapMixesTwoPersons`, `TestMarkFollowsItsPatientThroughSwaps`, and the dry run of a swap | An unbinding precedes the swap, or the patients move to free charts. | As strict. A history requires the new refusal, and each write of both commands is still a point of a kill. |
 | `patientRequest` | Every test that used it allowed an unknown patient. | **Too wide. Narrowed** to `TestErasureDuringARestoreMustBeRepeated`. |
+| `TestRestoreMixesNoPersonsAfterTheLossOfAllEvidence` | It is no longer an expected failure. | Stricter, with the same script |
 | `resolveReference` | It ignores a reference's version. | **Weaker, and left.** FHIR would then compare that version with `meta.versionId`, which the test's Medication lacks. `TestVersionedReferenceGetsNoOtherVersion` covers Medications that have one. |
 | `TestUndoRevertsAMedicationInTheListsOfLaterRuns`; the marks on withheld lists; the counts in `TestRestoreIntoAnotherCluster` | They expect a conflict, a mark, and one more stored record. | As strict. The new values are exact, and the final entries are the same. |
 | Three tests beside the command lock | They ignore or put back its record. | Accepted. Two of them now stand for a command of an earlier release. |
@@ -525,7 +526,7 @@ No existing scenario file changed. A verdict rests on reading unless it names a 
 | 0.6 listed-43 | The change of `fault-onset` is [reviewed above](#the-last-changes-before-release-060), and 054faf71 only added limits to the two overload scenarios. None was run here, so **the missed limit of `overload-queue` stands.** |
 | 0.6 listed-44 | Closed. [The cause is fixed](bugs/audit-lists-blind-writes-as-reads.md), and the test is exact. |
 | 0.6 listed-45 | Accepted. The two cases of `revert` now expect a conflict, which overwrites nothing. The archive's test erases more values, but calls the database instead of `Archive.Erase`. The five seeds must pass again. The moves of the 0.5.0 commit changed only import and its pages. |
-| 0.6 listed-46 | `register/write_test.go` is as strict: the maximum counter's test moved to the proposer, and `IsSuperseded` went with its test. The upgrade's tests still check the history through both steps. They are **narrower**: no server is killed around `finish-upgrade`, only a missing write quorum must refuse it, a program of 0.4.0 may fail with any "unavailable", and no rolling upgrade starts at 0.6.0. 8aafa8a8 is confirmed above. **The bodies of the 36 deleted files are still unread.** |
+| 0.6 listed-46 | `register/write_test.go` is as strict: the maximum counter's test moved to the proposer, and `IsSuperseded` went with its test. The upgrade's tests still check the history through both steps. They are **narrower**: no server is killed around `finish-upgrade`, only a missing write quorum must refuse it, a program of 0.4.0 may fail with any "unavailable", and no rolling upgrade starts at 0.6.0. 8aafa8a8 is confirmed above. The 36 deleted files test the old protocol. Their checks of turns, fairness, slow changes and distant patches have successors, matched by name only, and every listed repair script still exists. **The limit of 250 ms on a batch has lost its test.** |
 | 0.6 listed-47 | `TestWriteWithoutAnEntryExplainsNoReadBeforeItsCall` now tests `calledAt`. **The other allowances remain** as their rows describe them. |
 | 0.6 listed-48 | slow-link-1 and slow-link-3 pass at their original limits. slow-link-2 now has a passing limit of 15 s for a read without a deadline, which takes 13.1 to 13.3 s. `TestSettleWaitsForACommitThatItsFetchOvertakes` shows only that `settle` succeeds while Commits are held for 100 ms. |
 
