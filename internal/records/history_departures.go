@@ -92,7 +92,8 @@ func (s *Store) checkFollowsDepartures(record Record, archived history.Entry, lo
 	if departure.ClusterID != s.coordinator.Map().ClusterID { // Only a restore can have brought those entries here.
 		hasFollowed = provenance.Decode(record.Plaintext).BackupTime == 0
 	}
-	if !hasFollowed {
+	// An edited entry stays in its list, which is incomplete until that conflict is closed.
+	if !hasFollowed || record.IsIncomplete() {
 		return errDeparted
 	}
 	return nil

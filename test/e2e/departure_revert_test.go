@@ -16,6 +16,10 @@ const misfiledListKey = "Patient/3/Condition"
 
 // importMisfiledCondition imports a condition of south's patient 7 into the chart 3, which has an allergy from north.
 func (c editedCluster) importMisfiledCondition(conditionID string) {
+	c.importCondition(conditionID, "3")
+}
+
+func (c editedCluster) importCondition(conditionID, chartID string) {
 	writeFile := func(name, text string) string {
 		path := filepath.Join(c.t.TempDir(), name)
 		requireNoError(c.t, os.WriteFile(path, []byte(text), 0o600))
@@ -26,7 +30,7 @@ func (c editedCluster) importMisfiledCondition(conditionID string) {
 	condition := `{"resourceType":"Condition","id":"` + conditionID + `","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`
 	patient := `{"resourceType":"Patient","id":"7","name":[{"family":"Birch"}],"birthDate":"1971-04-12"}`
 	imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap",
-		"--patient-map", writeFile("map.csv", "source_id,patient_id\n7,3\n"), writeFile("south.ndjson", patient+"\n"+condition))
+		"--patient-map", writeFile("map.csv", "source_id,patient_id\n7,"+chartID+"\n"), writeFile("south.ndjson", patient+"\n"+condition))
 	requireSubstrings(c.t, imported.stdout, "run south-")
 }
 
@@ -67,18 +71,34 @@ func TestDepartureAfterARecoveryWithholdsTheLostVersions(t *testing.T) {
 	c.requireWithheldVersion(lost)
 }
 
+// unbindEditedCondition returns the version in which the unbinding has kept the misfiled condition. A later one has no entry.
+func (c editedCluster) unbindEditedCondition(f historyFixture) maskstore.Version {
+	c.importMisfiledCondition("first")
+	list, err := c.client.Get(c.t.Context(), misfiledListKey)
+	requireNoError(c.t, err)
+	edited := strings.Replace(string(list.Value), "secret", "secret, edited", 1)
+	c.cli.requireExitWithInput(0, strings.NewReader(edited), "put", "--if-version", list.Version.String(), misfiledListKey)
+	c.cli.run(nil, "import", "unbind", "--source", "south", "7")
+	kept := f.readWholeHistory(misfiledListKey).Entries[0].Version
+	c.cli.putValue(misfiledListKey, `{"resourceType":"Bundle","type":"collection"}`)
+	return kept
+}
+
+// s1erase-6
 func TestHistoryWithholdsAnEditedEntryOfAPatientWhoHasLeftTheChart(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1erase-6", "a client has read .*secret", func(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	c.requireWithheldVersion(c.unbindEditedCondition(f))
+}
+
+func TestErasureDestroysAnEditedEntryInTheFormerChart(t *testing.T) {
+	knownbug.ExpectFailure(t, "s1erase-6", "the administrator has read .*secret", func(t *testing.T) {
 		c, f := startArchivedCluster(t)
-		c.importMisfiledCondition("first")
-		list, err := c.client.Get(t.Context(), misfiledListKey)
-		requireNoError(t, err)
-		edited := strings.Replace(string(list.Value), "secret", "secret, edited", 1)
-		c.cli.requireExitWithInput(0, strings.NewReader(edited), "put", "--if-version", list.Version.String(), misfiledListKey)
-		c.cli.run(nil, "import", "unbind", "--source", "south", "7")
-		kept := f.readWholeHistory(misfiledListKey).Entries[0].Version
-		c.cli.putValue(misfiledListKey, `{"resourceType":"Bundle","type":"collection"}`)
-		c.requireWithheldVersion(kept)
+		kept := c.unbindEditedCondition(f)
+		c.importCondition("first", "9")
+		c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
+		if value := c.cli.run(nil, "get", "--allow-incomplete", "--version", kept.String(), misfiledListKey).stdout; value != "" {
+			t.Errorf("the administrator has read %q, expected no value", value)
+		}
 	})
 }
 
