@@ -1,0 +1,12 @@
+# A blind write beside two stopped servers gets an unknown outcome
+
+- **ID:** s1core-3. **Promises:** C7, F5. **Status:** the early failure is fixed. The long waits that led to it are open.
+- **Found by:** a model-run tester of the core.
+- **Symptom:** With two servers down and 200 callers of one record, 1 to 3 writes with request IDs, of about 17,000 calls, ended with `ErrOutcomeUnknown` before their deadline. That happened in 5 of 11 loads.
+- **Cause:** Single calls waited for seconds while other writers added over 1,024 entries, so the horizon passed their anchors.
+- **Fix:** That of [0.6 ballots-4](bursts-lose-their-batches.md). Three runs of the tester's script, with six loads each, then showed no such failure in 415,141 calls. The script is statistical.
+- **Test:** `TestRequestThatWaitsBehindABurstStillApplies` in internal/protocol/proposer.
+- **Cost:** None.
+- **What remains:** The slowest write of a load took over 3 s in 14 of those 18 loads, and one delete reached its deadline of 10 s with an unknown outcome. The machine was overloaded, with a load average of about 150.
+  The cause of those waits has not been traced, and no test shows them.
+- **Failed attempts:** None.
