@@ -7,7 +7,7 @@ A conflict was only in the ledger, which no reader sees. A clinician added a not
 ## Rules
 
 1. A list has the source's incomplete mark while a conflict may withhold a resource, an update or a removal: `both-changed`, `unknown-history`, `unknown-order`, `out-of-date`, and an incomplete version. Before, only a missing entry was marked.
-2. Notes that clients have appended merge with the source's change, so the most common edit causes no conflict. The ledger has only the digest of the base. So the merge removes the entry's last notes one by one until the digest matches, which proves that nothing else was edited. An undo recognizes the result in the same way.
+2. Notes that clients have appended merge with the source's change, so the most common edit causes no conflict. The ledger has only the digest of the base. So the merge removes the entry's last notes one by one until the digest matches, which proves that nothing else was edited. An undo recognizes the result in the same way, and restores only the merged notes that the entry still has.
 3. A client's `meta.lastUpdated` and `meta.versionId` do not keep two versions from agreeing.
 
 ## Options
@@ -20,4 +20,4 @@ A conflict was only in the ledger, which no reader sees. A clinician added a not
 
 ## Cost
 
-Ordinary reads of a list, and `Update` in Go, fail from the import that opens such a conflict until it is resolved. A list with an open conflict of an earlier release gets its mark with the source's next import. No format changes.
+Ordinary reads of a list, and `Update` in Go, fail from the import that opens such a conflict until it is resolved. A list with an open conflict of an earlier release gets its mark with the source's next import. A step of an undo log has the additional field `HasMergedNotes`, which earlier releases ignore.

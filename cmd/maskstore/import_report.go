@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,6 +37,15 @@ func checkConflictCount(count int64) error {
 		return nil
 	}
 	return importConflictError(count)
+}
+
+// checkEarlierUndo fails for a repeated undo whose run ID is probably outdated.
+func checkEarlierUndo(result fhirimport.ImportResult) error {
+	if result.EarlierUndo == nil || result.EarlierUndo.LaterRunID == "" {
+		return nil
+	}
+	return fmt.Errorf("run %s was undone before run %s, which stays in effect; to undo a command that you have "+
+		"repeated, pass the ID that the repetition printed", result.RunID, result.EarlierUndo.LaterRunID)
 }
 
 // importReport is the report of an import or an undo.
@@ -90,7 +100,7 @@ func runAndReport(
 		return err
 	}
 	if err == nil {
-		err = checkConflictCount(report.ConflictCount)
+		err = cmp.Or(checkEarlierUndo(report.ImportResult), checkConflictCount(report.ConflictCount))
 	}
 	if isJSON {
 		members, _ := json.MarshalIndent(report, "", "  ") // it has only strings and numbers
@@ -164,6 +174,8 @@ func printImportReport(output io.Writer, report importReport) {
 	switch {
 	case report.IsDryRun:
 		fmt.Fprintln(output, "dry run: nothing was written")
+	case report.EarlierUndo != nil:
+		fmt.Fprintln(output, "run", report.RunID, "was already undone")
 	case report.isUndo:
 		fmt.Fprintln(output, "undid run", report.RunID)
 	default:

@@ -219,6 +219,22 @@ func (s *sourceState) getBaseURL(current string) string {
 	return current
 }
 
+// findFinishedUndo returns nil unless an earlier undo of the run with number has finished.
+func (s *sourceState) findFinishedUndo(source string, number int64) *EarlierUndo {
+	isInterrupted := func(problem sourceProblem) bool {
+		return problem.Kind == problemInterruptedUndo && problem.RunNumber == number
+	}
+	if !s.isUndone(number) || slices.ContainsFunc(s.Problems, isInterrupted) {
+		return nil
+	}
+	for _, later := range slices.Backward(s.Runs) {
+		if later.Number > s.findRun(number).UndoneAfter && !later.isUndone() {
+			return &EarlierUndo{LaterRunID: formatRunID(source, later.Number)}
+		}
+	}
+	return &EarlierUndo{}
+}
+
 // markUndone removes the run from the source's history, or says why it cannot be undone.
 func (s *sourceState) markUndone(source string, number int64) error {
 	undone := s.findRun(number)

@@ -31,8 +31,9 @@ type ImportResult struct {
 	RunID string `json:"run,omitempty"` // empty if an import wrote nothing
 	plan.Comparison
 	bulk.Counts
-	Entries       EntryCounts `json:"entries"`
-	ConflictCount int64       `json:"conflicts"` // all that the source has open
+	Entries       EntryCounts  `json:"entries"`
+	ConflictCount int64        `json:"conflicts"`             // all that the source has open
+	EarlierUndo   *EarlierUndo `json:"earlierUndo,omitempty"` // set only by Undo
 }
 
 // importRun is one call of Import, Unbind or Undo.

@@ -34,8 +34,10 @@ func (b *batch) selectRemovedPatients() (selected []*listUpdate) {
 			next = next.CommitIntent()
 		}
 		isKept := next.KeepsRemovedPatient()
+		// An interrupted command may have removed the entry without storing that in the ledger.
+		isRemoved := list.ledger.KeepsRemovedPatient() && !next.HasResources()
 		switch {
-		case !list.result.OnlyRemovesEntries() && (!isKept || len(list.result.EntryChanges) > 0):
+		case !list.result.OnlyRemovesEntries() && (!isKept && !isRemoved || len(list.result.EntryChanges) > 0):
 		case !b.options.IsDryRun:
 			selected = append(selected, list)
 		default:

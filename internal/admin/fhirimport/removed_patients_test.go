@@ -90,3 +90,21 @@ func TestUndoAcceptsAConflictThatItsRunHadEnded(t *testing.T) {
 	c.checkUndo("north-2", 1)
 	c.checkMark(formatKey(0), true)
 }
+
+// A client's own Patient entry keeps the record from showing that the source's entry is gone.
+func TestRepeatedRemovalOfAnEditedPatientEndsTheMark(t *testing.T) {
+	t.Parallel()
+	for writeCount, isKilled := 0, true; isKilled; writeCount++ {
+		c := newChartWithEditedPatient(t)
+		c.Memory.EditValue(patientKey, false, func(value []byte) []byte {
+			entry := newClientEntry("other", "client")
+			entry.Resource["resourceType"] = patientType
+			return encodeEntries(append(parseEntries(value), entry), false)
+		})
+		conflicts := c.checkConflicts(c.newExportWithoutPatient(), merge.ReasonOutOfDate, bothChanged)
+		removal := c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1])
+		isKilled = c.killAfterWrites(removal, writeCount)
+		c.checkConflicts(removal)
+		c.checkMark(formatKey(0), false)
+	}
+}

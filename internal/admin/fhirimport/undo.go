@@ -24,6 +24,13 @@ func ParseRunID(runID string) (source string, number int64, err error) {
 	return strings.ToLower(runID[:index]), number, nil
 }
 
+// EarlierUndo describes a finished undo that Undo has repeated.
+type EarlierUndo struct {
+	// LaterRunID is the last run since that undo that is still in effect, or empty. It may be a
+	// repetition of the undone command, and so the run that the operator meant to undo.
+	LaterRunID string `json:"laterRun,omitempty"`
+}
+
 // Undo reverts what one run did to each resource that no later run of its source has stated. It may be repeated.
 // Of options it uses Options, IsDryRun, ReviewedChartIDs and the callbacks. temporaryDirectory may be empty.
 func (c *Cluster) Undo(
@@ -59,6 +66,7 @@ func (c *Cluster) Undo(
 		isRepeated = state.isUndone(number)
 		undone := cmp.Or(state.findRun(number), &run{})
 		overlapErr := state.checkOtherUndos(source, number, undone.ChangesBindings)
+		r.result.EarlierUndo = state.findFinishedUndo(source, number)
 		return cmp.Or(r.checkUnfinishedErasures(), markUndone(state), overlapErr)
 	})
 	if err != nil {

@@ -105,3 +105,44 @@ func TestKeptEntryWithholdsNoOtherResource(t *testing.T) {
 	c.checkConflicts(c.newImport("north", latex, formatAllergy("b", 0, "soy")), unknownHistory)
 	c.CheckLists("rubber soy")
 }
+
+// s1chart-2
+func TestUndoKeepsTheDeletionOfAMergedNote(t *testing.T) {
+	t.Parallel()
+	const ownNote, secondNote = `{"text":"own"}`, `{"text":"wrong patient"}`
+	for _, notes := range []struct{ source, merged, remaining string }{
+		{"", secondNote, ""},
+		{"", secondNote + "," + clinicianNote, clinicianNote},
+		{ownNote, ownNote + "," + secondNote, ownNote},
+	} {
+		for writeCount, isKilled := 0, true; isKilled; writeCount++ {
+			c := newMemoryCluster(t)
+			c.importVersionOfDay("active", notes.source, 1)
+			c.replaceText(formatVersionOfDay("active", notes.source, 1), formatVersionOfDay("active", notes.merged, 2))
+			c.importVersionOfDay("on-hold", notes.source, 3)
+			c.replaceText(formatVersionOfDay("on-hold", notes.merged, 3), formatVersionOfDay("on-hold", notes.remaining, 3))
+			c.checkResource(formatVersionOfDay("on-hold", notes.remaining, 3))
+			c.limitWrites(writeCount)
+			_, err := c.undoRun("north-2")
+			isKilled, c.Memory.InterceptWrite = err != nil, nil
+			c.checkUndo("north-2", 0)
+			c.checkResource(formatVersionOfDay("active", notes.remaining, 2))
+			c.importVersionOfDay("stopped", notes.source, 4)
+			c.checkResource(formatVersionOfDay("stopped", notes.remaining, 4))
+		}
+	}
+}
+
+// Unlike in s1chart-2, it is the undone run that has removed the note.
+func TestUndoOfTakeSourceRestoresANote(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.importVersionOfDay("active", "", 1)
+	c.replaceText(formatVersionOfDay("active", "", 1), formatVersionOfDay("active", clinicianNote, 1))
+	c.replaceText(`"lastUpdated"`, `"tag":[{"code":"x"}],"lastUpdated"`)
+	conflicts := c.importVersionOfDay("stopped", "", 2, bothChanged)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...))
+	c.checkResource(formatVersionOfDay("stopped", "", 2))
+	c.checkUndo("north-3", 1)
+	c.checkResource(clinicianNote)
+}

@@ -35,9 +35,7 @@ func FindAddedNotes(resource []byte, base Digest) (added []jsontext.Value, isFou
 func AppendNotes(resource []byte, added []jsontext.Value) []byte {
 	members := rawjson.SplitObject(resource)
 	ownNotes := rawjson.SplitArray(members.GetValue("note"))
-	added = slices.DeleteFunc(slices.Clone(added), func(note jsontext.Value) bool {
-		return slices.ContainsFunc(ownNotes, func(own jsontext.Value) bool { return isSameJSON(own, note) })
-	})
+	added = slices.DeleteFunc(slices.Clone(added), func(note jsontext.Value) bool { return containsNote(ownNotes, note) })
 	switch {
 	case len(added) == 0:
 		return resource
@@ -45,6 +43,23 @@ func AppendNotes(resource []byte, added []jsontext.Value) []byte {
 		return nil
 	}
 	return replaceNotes(members, slices.Concat(ownNotes, added))
+}
+
+// RemoveDeletedNotes returns resource without those of the notes appended to the version base that current lacks.
+func RemoveDeletedNotes(resource []byte, base Digest, current []byte) []byte {
+	added, _ := FindAddedNotes(resource, base)
+	currentNotes := rawjson.SplitArray(rawjson.FindValue(current, "note"))
+	remaining := slices.DeleteFunc(slices.Clone(added), func(note jsontext.Value) bool { return !containsNote(currentNotes, note) })
+	if len(remaining) == len(added) {
+		return resource
+	}
+	members := rawjson.SplitObject(resource)
+	notes := rawjson.SplitArray(members.GetValue("note"))
+	return replaceNotes(members, slices.Concat(notes[:len(notes)-len(added)], remaining))
+}
+
+func containsNote(notes []jsontext.Value, note jsontext.Value) bool {
+	return slices.ContainsFunc(notes, func(other jsontext.Value) bool { return isSameJSON(other, note) })
 }
 
 // replaceNotes omits the member if notes is empty, because FHIR has no empty arrays.

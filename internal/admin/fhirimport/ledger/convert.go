@@ -273,6 +273,7 @@ func encodeStep(value merge.Step) step {
 		Text:             value.Text,
 		RemovedMembers:   value.RemovedMembers,
 		EndedAcceptances: encodeAcceptances(value.EndedAcceptances),
+		HasMergedNotes:   value.HasMergedNotes,
 	}
 }
 
@@ -288,6 +289,7 @@ func decodeStep(stored step) merge.Step {
 		Text:             stored.Text,
 		RemovedMembers:   stored.RemovedMembers,
 		EndedAcceptances: decodeAcceptances(stored.EndedAcceptances),
+		HasMergedNotes:   stored.HasMergedNotes,
 		HasReplacedValue: stored.ReplacedValue != nil || stored.HasEmptyValue,
 	}
 }

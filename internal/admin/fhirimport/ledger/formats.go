@@ -247,6 +247,7 @@ type step struct {
 	Text             []byte
 	RemovedMembers   []byte
 	EndedAcceptances map[conflict]int64 // added to format 4; a release that ignores it opens those conflicts again
+	HasMergedNotes   bool               // added to format 4, together with the merge of notes
 
 	// Only the formats 2 and 3 set the following; see upgrade.go.
 	ReplacedValue []byte

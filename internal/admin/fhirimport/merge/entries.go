@@ -83,6 +83,7 @@ func (m *merger) hasUneditedEntry(name fhir.Name) bool {
 type rewrite struct {
 	originalText      []byte // nil if the list lacked the resource
 	removedMembers    []byte // see Step
+	hasMergedNotes    bool   // see Step
 	original, current fhir.Digest
 }
 

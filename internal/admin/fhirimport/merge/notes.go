@@ -25,6 +25,10 @@ func (m *merger) mergeNotes(entry *fhir.Entry, base fhir.Digest, change Change) 
 		return false
 	}
 	m.applyChange(entry, newStoredChange(change.Name, fhir.ParseDescription(text).Digest, text))
+	if record, isRewritten := m.rewrites[change.Name]; isRewritten {
+		record.hasMergedNotes = len(added) > 0
+		m.rewrites[change.Name] = record
+	}
 	return true
 }
 

@@ -20,6 +20,7 @@ type Step struct {
 	IsRewritten    bool
 	Text           []byte // of the entry before it was rewritten; nil if the list lacked it
 	RemovedMembers []byte // that a client had put beside the resource of a removed entry
+	HasMergedNotes bool   // the rewritten entry kept the notes that clients had appended to Text
 	// EndedAcceptances are the elements of Ledger.AcceptingRuns whose conflicts the merge has ended.
 	EndedAcceptances map[Conflict]int64
 	// HasReplacedValue means that the run has discarded a value that was not a Bundle. Only a log of format 3 has it.
@@ -56,7 +57,7 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 			previous.History, previous.Edit = nil, nil
 		}
 		step.IsRewritten, step.Text = rewritten.original != rewritten.current, rewritten.originalText
-		step.RemovedMembers = rewritten.removedMembers
+		step.RemovedMembers, step.HasMergedNotes = rewritten.removedMembers, rewritten.hasMergedNotes
 		m.result.Steps = append(m.result.Steps, step)
 	}
 }
@@ -126,6 +127,10 @@ func (m *merger) revertEntry(step Step) {
 				m.bases[step.Name] = unknownBase // a resolution leaves the state as it is, so nothing else makes the edit a conflict
 			}
 			return
+		}
+		if step.HasMergedNotes && entry != nil { // a note that entry lacks was deleted after the step
+			text := fhir.RemoveDeletedNotes(step.Text, step.Base, entry.GetResource())
+			change = newStoredChange(step.Name, fhir.ParseDescription(text).Digest, text)
 		}
 		m.applyChange(entry, change)
 		if step.RemovedMembers != nil {
