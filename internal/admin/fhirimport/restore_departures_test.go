@@ -171,3 +171,21 @@ func TestRestoreMixesNoPersonsIfOnlyALaterImportsListSurvives(t *testing.T) {
 		c.checkOnePerson()
 	})
 }
+
+// s1chart-5
+func TestRestoreAfterLostDisksReturnsAClientsListOfAnUnboundPatient(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "s1chart-5", "expected the client's list", func(t *testing.T) {
+		c := newNamedChartOfA(t)
+		key := chart.FormatKey("0", "Condition")
+		list := `{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Condition","id":"c"}}]}`
+		c.Memory.EditValue(key, true, func([]byte) []byte { return []byte(list) })
+		saved := c.beginBackup().Finish()
+		requireNoError(t, c.unbindUnderLock())
+		c.losePersonRecords(key)
+		c.restoreUnlessOtherPerson(saved)
+		if record := c.Memory.Records[key]; string(record.Value) != list && !record.IsIncomplete() {
+			t.Errorf("%s is %q, expected the client's list or an incomplete mark", key, record.Value)
+		}
+	})
+}
