@@ -8,5 +8,5 @@
 - **Fix:** [One rule](../medication-versions.md) pins such an entry to its earlier Medication and reports it. Import keeps a reference's version, and reports one that the list lacks. The API's version covers the Medication.
 - **Tests:** medication_version_test.go in internal/admin/fhirimport, and `TestUpdateFailsAfterAChangeOfItsMedication` in internal/fhirapi. The operator model now expects the conflict.
 - **Cost:** More conflicts, each of which marks its list. The versions of prescriptions that reference a Medication change once with the upgrade.
-  A prescription with a versioned reference changes once at its next export, which is a conflict if a client has edited it.
+  A prescription with a versioned reference changes once at its next export, unless a client has edited it.
 - **Failed attempt:** Pinning also at a Medication's removal made an undo lose the Medication of a kept prescription.

@@ -171,3 +171,53 @@ func TestRepeatedUndoOfAPinAndItsResolutionLeavesNoConflict(t *testing.T) {
 	c.checkUndo("north-2", 0)
 	c.checkOrders(false, "4 of 1mg")
 }
+
+// s1fhir-2
+func TestUndoGivesAReturningPrescriptionNoLaterMedication(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.checkConflicts(c.newImport("north", formatMedication("n", "5mg"), formatDosedRequest("r", "1", "n")))
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg")))
+	for range 2 {
+		c.checkUndo("north-2", 1)
+		c.checkOrders(true, "5 of 1mg")
+	}
+	c.resolveAll(merge.KeepStored)
+	c.checkOrders(false, "5 of 1mg")
+}
+
+// s1fhir-5: release 0.6.0 stored a versioned reference as the first import here does.
+func TestAddedVersionOfAReferenceIsNoChangeOfTheSource(t *testing.T) {
+	newEditedCluster := func() *testCluster {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatMedicationVersion("1mg", "2"), formatDosedRequest("r", "5", "m")))
+		c.editRequestList(0, "4")
+		return c
+	}
+	c := newEditedCluster()
+	for range 2 {
+		c.checkConflicts(c.newImport("north", formatMedicationVersion("1mg", "2"), formatDosedRequest("r", "5", "m/_history/2")))
+		c.checkOrders(false, "4 of 1mg")
+	}
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("5mg", "3")), bothChanged)
+	c.checkOrders(true, "4 of 1mg")
+
+	for _, changedOrder := range []string{formatDosedRequest("r", "5", "m/_history/1"), formatDosedRequest("r", "6", "m/_history/2")} {
+		c = newEditedCluster()
+		c.checkConflicts(c.newImport("north", changedOrder), bothChanged)
+	}
+}
+
+// s1fhir-6
+func TestVersionedReferenceStaysValidWhileTheContentIsEqual(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("1mg", "1"), formatDosedRequest("r", "5", "m/_history/1")))
+	second := c.newImport("north", formatMedicationVersion("1mg", "2"))
+	c.killBeforeWrite(second, requestKey)
+	c.checkConflicts(second)
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("1mg", "3"), formatDosedRequest("s", "3", "m/_history/3")))
+	c.checkConflicts(c.newImport("north", formatDosedRequest("r", "4", "m/_history/1")))
+	c.checkOrders(false, "4 of 1mg", "3 of 1mg")
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("5mg", "4"), formatDosedRequest("s", "1", "m/_history/4")), bothChanged)
+	c.checkOrders(true, "4 of 1mg", "1 of 5mg")
+}

@@ -91,13 +91,23 @@ func (r *Resource) rewriteMedication(members rawjson.Object, target Name) (isRew
 	if target == "" || getMedicationText(members) == relative {
 		return false
 	}
-	r.Text = ReplaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
+	r.Text = replaceMedicationReference(r.Text, relative)
+	return true
+}
+
+// RemoveMedicationVersion returns resource without the /_history/N of its medicationReference.
+func RemoveMedicationVersion(resource []byte) []byte {
+	reference, _, _ := strings.Cut(getMedicationText(rawjson.SplitObject(resource)), "/_history/")
+	return replaceMedicationReference(resource, reference)
+}
+
+func replaceMedicationReference(resource []byte, reference string) []byte {
+	return ReplaceStrings(resource, func(pointer jsontext.Pointer, text string) string {
 		if pointer == "/medicationReference/reference" {
-			return relative
+			return reference
 		}
 		return text
 	})
-	return true
 }
 
 // rewriteDrugs makes the other drugMembers relative, if they name a Medication at baseURL, which may be empty.

@@ -54,7 +54,7 @@ func (m *merger) listReplacedMedications() map[fhir.Name][]byte {
 func (m *merger) listUnrevertedMedications() map[fhir.Name][]byte {
 	texts := map[fhir.Name][]byte{}
 	for _, step := range m.UndoSteps {
-		if step.RunNumber != m.UndoneRun || !m.isIncluded(step.Name) || step.Text == nil || step.NextBase.IsZero() {
+		if step.RunNumber != m.UndoneRun || !m.isIncluded(step.Name) || step.Text == nil {
 			continue
 		}
 		current := getDigest(m.findEntry(newRemoval(step.Name)))
@@ -77,7 +77,7 @@ func (m *merger) followsMedications(name fhir.Name, entry *fhir.Entry) bool {
 		return false
 	}
 	_, hasSourceContent := fhir.FindAddedNotes(entry.GetResource(), row.State.Digest)
-	return hasSourceContent && !slices.ContainsFunc(m.listVersionedTargets(entry), versionedTarget.isOtherVersion)
+	return hasSourceContent && !slices.ContainsFunc(m.listVersionedTargets(entry.GetResource()), versionedTarget.isOtherVersion)
 }
 
 // findMedicationName returns the source's Medication that reference names in an entry of the source, or "".
@@ -135,35 +135,60 @@ func derivePinnedBase(entry *fhir.Entry) fhir.Digest {
 
 // versionedTarget is the Medication of a reference that names a version.
 type versionedTarget struct {
+	name                             fhir.Name
 	entry                            *fhir.Entry
 	referencedVersion, storedVersion string // storedVersion is empty if the Medication states none
 }
 
 func (t versionedTarget) isOtherVersion() bool { return t.referencedVersion != t.storedVersion }
 
-func (m *merger) listVersionedTargets(entry *fhir.Entry) (targets []versionedTarget) {
-	if !bytes.Contains(entry.GetResource(), []byte("_history")) {
+func (t versionedTarget) statesOtherVersion() bool {
+	return t.storedVersion != "" && t.isOtherVersion()
+}
+
+func getVersionID(resource []byte) string {
+	return rawjson.SplitObject(rawjson.FindValue(resource, "meta")).GetString("versionId")
+}
+
+func (m *merger) listVersionedTargets(resource []byte) (targets []versionedTarget) {
+	if !bytes.Contains(resource, []byte("_history")) {
 		return nil
 	}
-	for _, reference := range fhir.ListMedicationReferences(entry.GetResource()) {
+	for _, reference := range fhir.ListMedicationReferences(resource) {
 		name, version := m.findMedicationName(reference.Text), fhir.ParseVersion(reference.Text)
 		if name == "" || version == "" {
 			continue
 		}
 		if medication := m.findEntry(newRemoval(name)); medication != nil {
-			meta := rawjson.SplitObject(rawjson.FindValue(medication.GetResource(), "meta"))
-			targets = append(targets, versionedTarget{medication, version, meta.GetString("versionId")})
+			targets = append(targets, versionedTarget{name, medication, version, getVersionID(medication.GetResource())})
 		}
 	}
 	return targets
 }
 
+// onlyAddsVersion reports whether change differs from base only in that its medicationReference names the version
+// which the list has. Releases up to 0.6.0 removed that version before they computed the digest.
+func (m *merger) onlyAddsVersion(change Change, base fhir.Digest) bool {
+	targets := m.listVersionedTargets(change.Text)
+	return len(targets) > 0 && !slices.ContainsFunc(targets, versionedTarget.statesOtherVersion) &&
+		fhir.ParseDescription(fhir.RemoveMedicationVersion(change.Text)).Digest.HasSameContent(base)
+}
+
+// replacesEqualVersion reports whether this merge has replaced the referenced version of target with one of equal content.
+func (m *merger) replacesEqualVersion(target versionedTarget) bool {
+	record := m.rewrites[target.name]
+	return record.originalText != nil && record.current.HasSameContent(record.original) &&
+		getVersionID(record.originalText) == target.referencedVersion
+}
+
 // checkMedicationVersions reports each of the source's entries that references a version which the list does not have.
+// It accepts the conflict if the versions are known to be equal. That lasts until the Medication's content changes.
 func (m *merger) checkMedicationVersions() {
 	for _, entry := range m.bundle.Entries {
-		digests := ""
-		for _, target := range m.listVersionedTargets(entry) {
-			if target.storedVersion != "" && target.isOtherVersion() {
+		digests, isEqual := "", !m.IsUndo // an undo logs no acceptance
+		for _, target := range m.listVersionedTargets(entry.GetResource()) {
+			if target.statesOtherVersion() {
+				isEqual = isEqual && m.replacesEqualVersion(target)
 				digests += target.referencedVersion + "-" + fhir.Digest{Content: getDigest(target.entry).Content}.String()
 			}
 		}
@@ -171,9 +196,14 @@ func (m *merger) checkMedicationVersions() {
 			continue
 		}
 		if name := m.getEntryName(entry); name != "" {
-			m.reportCondition(Conflict{
+			conflict := Conflict{
 				Resource: string(name), Reason: ReasonIncompleteResource, Digests: digests, Detail: DetailMedicationVersion,
-			})
+			}
+			if isEqual {
+				m.reportUnlessKept(conflict, true)
+			} else {
+				m.reportCondition(conflict)
+			}
 		}
 	}
 }

@@ -117,7 +117,11 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		resolution = resolve(ReasonUnknownHistory)
 	default:
 		isUndecided := m.getResolution(m.newConflict(change, stored, ReasonBothChanged)) == Unresolved
-		if !isStated || !isUndecided || !m.mergeNotes(entry, base, change) {
+		switch {
+		case isStated && isUndecided && m.mergeNotes(entry, base, change):
+		case isUndecided && m.onlyAddsVersion(change, base) && !m.withholdsSecurityLabel(entry, change):
+			resolution = KeepStored
+		default:
 			resolution = resolve(ReasonBothChanged)
 		}
 	}
