@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -38,8 +39,8 @@ func (l *List) combinePatients(patients []*entry) *entry {
 			continue
 		}
 		isIncluded[content] = true
-		id := fmt.Sprintf("maskstore-patient-%d", len(contained)+1)
-		contained = append(contained, encodeContainedPatient(id, e.fullURL, getContent(served)))
+		id := fmt.Sprintf("maskstore-patient-%d", len(links)+1)
+		contained = append(contained, encodeContainedPatient(id, e.fullURL, getContent(served))...)
 		links = append(links, fmt.Appendf(nil, `{"other":{"reference":"#%s"},"type":"seealso"}`, id))
 	}
 	addElements(&meta, "security", labels)
@@ -74,14 +75,39 @@ func (e *entry) getLastUpdated() time.Time {
 	return lastUpdated
 }
 
-func encodeContainedPatient(id, fullURL string, content rawjson.Object) jsontext.Value {
+// encodeContainedPatient returns the Patient, followed by the resources that it contained.
+// R4 allows no contained resource inside another, so they become its siblings, with ids that begin with id.
+func encodeContainedPatient(id, fullURL string, content rawjson.Object) []jsontext.Value {
+	newIDs := map[string]string{"": id} // The reference "#" names the container.
+	convertID := func(localID string) string {
+		if newIDs[localID] == "" {
+			newIDs[localID] = fmt.Sprintf("%s-%d", id, len(newIDs))
+		}
+		return newIDs[localID]
+	}
+	content = rawjson.SplitObject(replaceReferences(content.Append(nil), func(reference string) string {
+		if localID, isContained := strings.CutPrefix(reference, "#"); isContained {
+			return "#" + convertID(localID)
+		}
+		return reference
+	}))
+	var siblings []jsontext.Value
+	for _, value := range content.CollectValues("contained") {
+		sibling := rawjson.SplitObject(value)
+		if localID := sibling.GetString("id"); localID != "" {
+			sibling.SetValue("id", rawjson.QuoteString(convertID(localID)))
+		}
+		siblings = append(siblings, sibling.Append(nil))
+	}
+	content = slices.DeleteFunc(content, func(m rawjson.Member) bool { return m.Name == "contained" })
+
 	var members rawjson.Object
 	members.SetValue("resourceType", rawjson.QuoteString(patientType))
 	members.SetValue("id", rawjson.QuoteString(id))
 	if fullURL != "" {
 		members.SetValue("meta", rawjson.Object{{Name: "source", Value: rawjson.QuoteString(fullURL)}}.Append(nil))
 	}
-	return append(members, content...).Append(nil)
+	return append([]jsontext.Value{append(members, content...).Append(nil)}, siblings...)
 }
 
 // addElements appends those of elements that the array called name lacks.

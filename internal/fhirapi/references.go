@@ -123,10 +123,23 @@ func (l *List) newStoredReferences(e *entry) storedReferences {
 		if !strings.Contains(served, historySegment) { // A new reference names the current version.
 			form, _, _ = strings.Cut(stored, historySegment)
 		}
-		references.byServedText[served] = cmp.Or(references.byServedText[served], form)
+		for _, text := range append(l.listServedForms(e, stored), served) {
+			references.byServedText[text] = cmp.Or(references.byServedText[text], form)
+		}
 		return stored
 	})
 	return references
+}
+
+// listServedForms returns both served forms of a reference to the list's own type, and otherwise nil.
+// The form depends on the presence of the target, which can change without a change of the version of e.
+func (l *List) listServedForms(e *entry, reference string) []string {
+	identity := fhir.ResolveReference(e.getBaseURL(), reference)
+	isOwnType := fhir.ParseReference(reference).Name.GetType() == l.name.Type && hasServedID(l.name.Type)
+	if !isOwnType || !fhir.IsSourceURL(identity) {
+		return nil
+	}
+	return []string{identity, l.name.Type + "/" + l.name.formatID(l.name.Type, identity)}
 }
 
 // convertToStored is the inverse of convertToServed.

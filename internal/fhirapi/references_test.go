@@ -80,3 +80,16 @@ func TestWriteLeavesNoReferenceToAMissingContainedMedication(t *testing.T) {
 	_, err := updateResource(t, &record, getPrescription(t, record, 0), "active", "stopped")
 	requireError(t, err, nil)
 }
+
+// s1fhir-7
+func TestUpdateKeepsAReferenceWhoseTargetIsRemovedOrAddedAfterTheRead(t *testing.T) {
+	const reference = "MedicationRequest/earlier"
+	order := strings.Replace(formatPrescription("north", "order", "#a"), `"intent"`, `"priorPrescription":{"reference":"`+reference+`"},"intent"`, 1)
+	withTarget, withoutTarget := newRecord(order, formatPrescription("north", "earlier", "#a")), newRecord(order)
+	for _, records := range [][2]Record{{withTarget, withoutTarget}, {withoutTarget, withTarget}} {
+		_, err := updateResource(t, &records[1], getPrescription(t, records[0], 0), `"intent"`, `"note":[{"text":"seen"}],"intent"`)
+		requireError(t, err, nil)
+		requireStrings(t, records[1].Value, "entry.resource.priorPrescription.reference", reference)
+		requireStrings(t, records[1].Value, "entry.resource.note.text", "seen")
+	}
+}

@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,7 @@ type HumanName struct {
 	Family      string
 	Given       string
 	SecondGiven string
+	Affixes     string // the elements of prefix and suffix, separated by spaces
 }
 
 // ParseDemographics requires valid JSON. A member of another type than FHIR specifies counts as absent.
@@ -33,12 +35,17 @@ func ParseDemographics(patient []byte) Demographics {
 	for _, element := range rawjson.SplitArray(members.GetValue("name")) {
 		name := rawjson.SplitObject(element)
 		given := append(rawjson.SplitArray(name.GetValue("given")), nil, nil) // an absent name decodes as ""
+		var affixes []string
+		for _, affix := range slices.Concat(name.CollectValues("prefix"), name.CollectValues("suffix")) {
+			affixes = append(affixes, rawjson.DecodeString(affix))
+		}
 		demographics.Names = append(demographics.Names, HumanName{
 			Use:         name.GetString("use"),
 			Text:        name.GetString("text"),
 			Family:      name.GetString("family"),
 			Given:       rawjson.DecodeString(given[0]),
 			SecondGiven: rawjson.DecodeString(given[1]),
+			Affixes:     strings.Join(affixes, " "),
 		})
 	}
 	return demographics

@@ -63,9 +63,13 @@ func ParsePerson(patient []byte) Person {
 	for _, name := range demographics.Names {
 		bestKind = max(bestKind, classifyName(name))
 	}
-	for _, name := range demographics.Names {
-		if letters := normalizeName(name); letters != "" && classifyName(name) == bestKind {
-			person = person.addEvidence(describeName(name, letters))
+	names := slices.DeleteFunc(demographics.Names, func(name fhir.HumanName) bool {
+		return normalizeName(name) == "" || classifyName(name) != bestKind
+	})
+	hasPersonalName := slices.ContainsFunc(names, isPersonalName)
+	for _, name := range names {
+		if isPersonalName(name) == hasPersonalName {
+			person = person.addEvidence(describeName(name, normalizeName(name)))
 		}
 	}
 	return person
@@ -84,8 +88,10 @@ const (
 const minUnspacedNameLength = 3
 
 // classifyName judges the words that normalizeName uses.
-func classifyName(name fhir.HumanName) nameKind {
-	words := splitName(name)
+func classifyName(name fhir.HumanName) nameKind { return classifyWords(splitName(name), name) }
+
+// classifyWords judges words, which are some or all of the words of name.
+func classifyWords(words []string, name fhir.HumanName) nameKind {
 	letters, family := strings.Join(words, ""), strings.Join(splitWords(name.Family), "")
 	characters := []rune(norm.NFC.String(letters))
 	switch {
@@ -105,7 +111,7 @@ func classifyName(name fhir.HumanName) nameKind {
 func describeName(name fhir.HumanName, letters string) Person {
 	person := Person{
 		NameHashes:         []uint64{xxh3.HashString(letters)},
-		HasOnlyFamilyNames: classifyName(name) == kindFamilyName,
+		HasOnlyFamilyNames: !isPersonalName(name),
 	}
 	second := []rune(strings.Join(splitWords(name.SecondGiven), ""))
 	if len(second) > 0 {

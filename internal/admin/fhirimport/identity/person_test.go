@@ -46,7 +46,7 @@ func TestDifferentPersonsContradictEachOther(t *testing.T) {
 
 func TestBirthOrderTellsTwinsApart(t *testing.T) {
 	parseTwin := func(member string) Person {
-		return ParsePerson([]byte(`{"name":[{"text":"Twin Lee"}],"birthDate":"2026-05-06",` + member + "}"))
+		return ParsePerson([]byte(`{"name":[{"text":"Ann Lee"}],"birthDate":"2026-05-06",` + member + "}"))
 	}
 	first, second := parseTwin(`"multipleBirthInteger":1`), parseTwin(`"multipleBirthInteger":2`)
 	if first.matchesOrEquals(second) || !first.Contradicts(second) {

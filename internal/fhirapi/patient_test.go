@@ -1,0 +1,20 @@
+package fhirapi
+
+import "testing"
+
+// s1fhir-8
+func TestCombinedPatientKeepsEachSourcesContainedResources(t *testing.T) {
+	formatPatient := func(source string) string {
+		return formatEntry(source, "Patient/7", `"generalPractitioner":[{"reference":"#1"}],"contained":[`+
+			`{"resourceType":"Practitioner","id":"1","name":[{"text":"`+source+`"}]},`+
+			`{"resourceType":"RelatedPerson","id":"2","patient":{"reference":"#"}}]`)
+	}
+	served, err := readReference(t, newRecord(formatPatient("north"), formatPatient("south")), "Patient/7")
+	requireError(t, err, nil)
+	requireStrings(t, served.JSON, "contained.contained.id")
+	requireStrings(t, served.JSON, "contained.id", "1", "2", "maskstore-patient-1", "maskstore-patient-1-1", "maskstore-patient-1-2")
+	requireStrings(t, served.JSON, "contained.name.text", "north", "south")
+	requireStrings(t, served.JSON, "generalPractitioner.reference", "#1")
+	requireStrings(t, served.JSON, "contained.generalPractitioner.reference", "#maskstore-patient-1-1")
+	requireStrings(t, served.JSON, "contained.patient.reference", "#", "#maskstore-patient-1")
+}
