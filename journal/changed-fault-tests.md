@@ -466,7 +466,7 @@ The model-run tester of [the final check](independent-check-0.6-final.md), which
 
 ## Changes since release 0.6.0
 
-A model-run second reader, which wrote none of these changes, read the removed and changed lines of the tests, the harness and `.ci/run` from cde44df9 to 1d3b4570.
+A model-run second reader, which wrote none of these changes, read the removed and changed lines of the tests, the harness and `.ci/run` from cde44df9 to 54cdb2af.
 No existing scenario file changed. A verdict rests on reading unless it names a run. Nobody else has read the reader's own restorations.
 
 ### The simulator and the write protocol
@@ -511,6 +511,7 @@ No existing scenario file changed. A verdict rests on reading unless it names a 
 | `internal/corelock`; the timeouts in `.ci/run` | Packages with real-time loads run alone, with one parallel test for four cores. A package gets 40 minutes instead of 30, and 30 instead of 15 under the race detector. | Accepted. No test's limit, rate or seed changed, results are no longer cached, and more packages run under the detector. **It removes the contention under which KB41 showed, and fixes none of those failures.** |
 | `TestStolenWorkstationIsListedAndReverted` | The allowance for blind writes is gone. | Stricter, and exact again. Three runs of three passed on four busy cores. |
 | `TestEveryRequestThatCanReturnAValueIsARead` | A Query counts only if its reply has a value, and a Fetch only if it asks for one. | Accepted. A server sends no value for `ValueNone`, so each disclosed value is still journaled. A Query that finds a record absent is not. |
+| `TestHistoryWithholdsAnEditedEntryOfAPatientWhoHasLeftTheChart` | It is no longer an expected failure. | Stricter, with the same script. A new expected failure has the rest of s1erase-6. |
 | `TestHistoryHasEveryAcknowledgedWriteOrNamesTheGap` | It compares 8 bytes of the forged digest. | Stricter. The whole digest could no longer have matched. |
 | `TestConcurrentFHIRCreates`; `TestWatchRefusesAnAmbiguousRequest`; the bytes after an update | Equal creates are one, "replaced" is a valid ETag, and the Bundle has an extension. | As strict for today's API. Eight distinct keys must give eight resources. |
 | `TestChartHasOnePatient`; `FuzzCreatedResourceIsServedAsSent`; the repeated write's version | A successor with more cases, and two exact comparisons | Stricter |
