@@ -75,10 +75,12 @@ func Merge(preferred, other Entry) Entry {
 	switch {
 	case other.IsZero():
 		return preferred
-	case preferred.IsZero() || numberDifference < 0:
+	case preferred.IsZero():
 		return other
+	case numberDifference < 0:
+		return mergeLowerNumber(other, preferred)
 	case numberDifference > 0:
-		return preferred
+		return mergeLowerNumber(preferred, other)
 	}
 	merged := preferred
 	isPreferredLater, isOtherLater := preferred.isLaterThan(other), other.isLaterThan(preferred)
@@ -90,6 +92,16 @@ func Merge(preferred, other Entry) Entry {
 	}
 	merged.Previous = mergePrevious(preferred.Previous, other.Previous)
 	return merged
+}
+
+// mergeLowerNumber ignores lower unless that names the same directory, which two agents may have numbered differently.
+func mergeLowerNumber(higher, lower Entry) Entry {
+	if higher.IsOtherDirectory(lower.GetLatest()) {
+		return higher
+	}
+	lower.DirectoryNumber = higher.DirectoryNumber
+	lower.Previous = higher.Previous
+	return Merge(higher, lower)
 }
 
 func (e Entry) isLaterThan(other Entry) bool {

@@ -91,3 +91,15 @@ func TestSignedTableKeepsItsFormatAndCoversItsStamp(t *testing.T) {
 		t.Error("a table with another stamp is valid")
 	}
 }
+
+// An agent with a file of release 0.6.0, or one that ignores a revoked agent's tables, counts from 0 (s1disk-1).
+func TestMergeOfOneDirectoryKeepsTheLaterPositionWhateverItsNumber(t *testing.T) {
+	earlier := Entry{DiskPosition: newPosition(2, 1, 10, 20), DirectoryNumber: 1}
+	later := Entry{DiskPosition: newPosition(2, 1, 10, 30)}
+	expected := Entry{DiskPosition: later.DiskPosition, DirectoryNumber: 1}
+	for _, merged := range []Entry{Merge(earlier, later), Merge(later, earlier)} {
+		if merged != expected {
+			t.Errorf("the merged entry is %+v, expected %+v", merged, expected)
+		}
+	}
+}
