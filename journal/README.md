@@ -143,6 +143,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [One bulk command at a time](command-lock.md)
 - [A Patient names its chart's lists](list-types.md)
 - [A chart that keeps an edited Patient](removed-patients.md)
+- [A list records its chart's departures and reassignments](binding-marks.md)
 - [A list is marked while import withholds a change](withheld-changes.md)
 
 ## Releases
@@ -210,3 +211,4 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Final independent check of release 0.6.0](independent-check-0.6-final.md)
 - [The reproductions of earlier bugs, run on release 0.6.0](old-reproductions-0.6.md)
 - [Independent check of history, erasure and investigations](independent-check-history.md)
+- [Testers of the fixes since cde44df9](testers-0.7.md)
