@@ -24,3 +24,4 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | Commit | Load average beside it | Result |
 |---|---|---|
 | 4aaee54b | 70 to 115 | Passed in 24 minutes |
+| fc1e0a9f | 20 to 150 | Passed in 25 minutes |
