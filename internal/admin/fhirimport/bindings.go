@@ -194,6 +194,9 @@ func (s *bindingStage) loadCases(
 func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, cases []*patientCase) error {
 	var tasks []bulk.Task
 	for _, current := range cases {
+		if err := s.checkRequestPath(current.patient); err != nil {
+			return err
+		}
 		if s.isErasedCase(current) {
 			if current.stored.ClaimedChartID != "" { // its claim of another chart ends
 				if err := s.addVerdict(verdict{Patient: current.patient, Base: &identity.Binding{}}); err != nil {

@@ -13,7 +13,7 @@ import (
 // ApplyManifest reads the manifest at path, and puts its files, types and times into input and options.
 // A value that those already have stands for a parameter of a POST request, which the manifest omits.
 func ApplyManifest(path string, input *plan.Options, options *ImportOptions) error {
-	manifest, err := fhir.LoadManifest(path)
+	manifest, err := fhir.LoadManifest(path, input.BaseURL)
 	if err != nil {
 		return err
 	}
@@ -56,4 +56,15 @@ func checkRequest(manifest fhir.Manifest, input *plan.Options, options *ImportOp
 			"pass --complete, or --since with the request's _since")
 	}
 	return nil
+}
+
+// checkRequestPath refuses an export whose request may have selected only patient, who is in the export or has a binding.
+func (r *importRun) checkRequestPath(patient fhir.SourcePatient) error {
+	request := r.options.Request
+	if request == nil || request.PossiblePatientID == "" || fhir.HashPatientID(request.PossiblePatientID) != patient {
+		return nil
+	}
+	return RefusalError{fmt.Errorf("the manifest's request may select only the patient %.64q, so no list was written; "+
+		"pass the files without the manifest, with --exported-at and --allow-gap, or pass --base-url if that "+
+		"segment ends the server's base URL", request.PossiblePatientID)}
 }

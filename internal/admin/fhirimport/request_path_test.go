@@ -3,23 +3,41 @@ package fhirimport
 import (
 	"os"
 	"path/filepath"
-	"regexp"
+	"strings"
 	"testing"
-
-	"pickett.example/maskstore/internal/knownbug"
 )
 
+// newImportFrom returns north's complete export of one allergy of patient 0, whose request went to serverURL.
+func (c *testCluster) newImportFrom(serverURL, baseURL string, day int, code string) testImport {
+	path := filepath.Join(filepath.Dir(c.writeLines(formatAllergy("a", 0, code))[0]), "manifest.json")
+	manifest := strings.Replace(formatManifest(getDay(day), "", 1), "https://ehr.example/fhir", serverURL, 1)
+	requireNoError(c.t, os.WriteFile(path, []byte(manifest), 0o600))
+	next := c.newImport("north").markComplete().refuseGaps()
+	next.input.BaseURL = baseURL
+	requireNoError(c.t, ApplyManifest(path, &next.input, &next.ImportOptions))
+	return next
+}
+
+// s1fhir-11
 func TestBaseURLMayHaveASegmentThatSpellsAResourceType(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1fhir-11", "selecting patients", func(t *testing.T) {
-		const baseURL = "https://ehr.example/patient/r4"
+	for serverURL, baseURL := range map[string]string{
+		"https://ehr.example/patient/r4": "",
+		"https://ehr.example/media/fhir": "",
+		"https://ehr.example/Patient/r4": "https://ehr.example/Patient/r4",
+		"https://ehr.example/patient/0":  "https://ehr.example/patient/0",
+		"https://ehr.example/group/r4":   "https://ehr.example/group/r4",
+	} {
 		c := newMemoryCluster(t)
-		path := filepath.Join(filepath.Dir(c.writeLines(formatAllergy("a", 0, "latex"))[0]), "manifest.json")
-		manifest := regexp.MustCompile(`https://[^"]*\$export`).ReplaceAllLiteralString(formatManifest(getDay(1), "", 1), baseURL+"/$export")
-		requireNoError(t, os.WriteFile(path, []byte(manifest), 0o600))
-		next := c.newImport("north")
-		next.input.BaseURL = baseURL
-		requireNoError(t, ApplyManifest(path, &next.input, &next.ImportOptions))
-		c.checkConflicts(next)
-		c.CheckLists("latex")
-	})
+		c.checkConflicts(c.newImportFrom("https://ehr.example/fhir", "", 1, "latex"))
+		c.checkConflicts(c.newImportFrom(serverURL, baseURL, 2, "rubber"))
+		c.CheckLists("rubber")
+	}
+}
+
+func TestPathInLowerCaseThatNamesOneOfTheSourcesPatientsIsRefused(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkRefusal(c.newImportFrom("https://ehr.example/fhir/patient/0", "", 1, "latex"), "--base-url")
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")))
+	c.checkRefusal(c.newImportFrom("https://ehr.example/fhir/patient/1", "", 20, "latex"), "--base-url")
+	c.CheckLists("", "soy")
 }

@@ -73,13 +73,14 @@ func checkOtherMembers(members map[string]jsontext.Value) error {
 }
 
 // LoadManifest reads a manifest, and finds its files in the manifest's directory. It downloads nothing.
-func LoadManifest(manifestPath string) (Manifest, error) {
+// baseURL is that of the exporting server, or empty if it is unknown.
+func LoadManifest(manifestPath, baseURL string) (Manifest, error) {
 	file, err := os.Open(manifestPath)
 	if err != nil {
 		return Manifest{}, err
 	}
 	defer file.Close()
-	manifest, err := parseManifest(file, filepath.Dir(manifestPath))
+	manifest, err := parseManifest(file, filepath.Dir(manifestPath), baseURL)
 	if err != nil {
 		return Manifest{}, fmt.Errorf("manifest %s: %w", manifestPath, err)
 	}
@@ -110,7 +111,7 @@ func decodeManifest(input io.Reader) (decoded manifestJSON, err error) {
 	return decoded, checkOtherMembers(decoded.OtherMembers)
 }
 
-func parseManifest(input io.Reader, directory string) (manifest Manifest, err error) {
+func parseManifest(input io.Reader, directory, baseURL string) (manifest Manifest, err error) {
 	decoded, err := decodeManifest(input)
 	if err != nil {
 		return manifest, err
@@ -118,7 +119,7 @@ func parseManifest(input io.Reader, directory string) (manifest Manifest, err er
 	if manifest.TransactionTime, err = parseRequiredTime("transactionTime", decoded.TransactionTime); err != nil {
 		return manifest, err
 	}
-	if manifest.Request, err = parseRequest(decoded.Request); err != nil {
+	if manifest.Request, err = parseRequest(decoded.Request, baseURL); err != nil {
 		return manifest, fmt.Errorf("request: %w", err)
 	}
 	manifest.Files = map[string]ManifestFile{}

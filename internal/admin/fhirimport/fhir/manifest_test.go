@@ -30,7 +30,7 @@ func writeExport(t *testing.T, members string, files map[string]string) string {
 }
 
 func readManifestExport(t *testing.T, members string, files map[string]string) (Export, error) {
-	manifest, err := LoadManifest(writeExport(t, members, files))
+	manifest, err := LoadManifest(writeExport(t, members, files), "")
 	if err != nil {
 		return Export{}, err
 	}
@@ -47,7 +47,7 @@ func TestManifestFindsItsLocalFiles(t *testing.T) {
 		"parts/1.ndjson":                                           "parts/1.ndjson",
 	} {
 		path := writeExport(t, fmt.Sprintf(`"output":[{"url":%q}]`, fileURL), map[string]string{name: patientLine})
-		manifest, err := LoadManifest(path)
+		manifest, err := LoadManifest(path, "")
 		if expected := []string{filepath.Join(filepath.Dir(path), name)}; err != nil || !slices.Equal(manifest.Paths, expected) {
 			t.Errorf("%s: paths = %q, error %v; expected %q", fileURL, manifest.Paths, err, expected)
 		}
@@ -118,7 +118,7 @@ func TestRequestIsParsedWithOrWithoutEscapes(t *testing.T) {
 		"_type=Patient%2C+Goal&_since=2026-01-01T02%3A00%3A00.000%2B02%3A00",
 		"_type=Patient&_type=Goal&_since=2026-01-01T00:00:00Z&_typeFilter=Goal%3Fcategory%3Ddietary",
 	} {
-		request, err := parseRequest("https://ehr.example/fhir/Group/1/$export?" + query)
+		request, err := parseRequest("https://ehr.example/fhir/Group/1/$export?"+query, "")
 		isExpected := slices.Equal(request.Types, []string{"Patient", "Goal"}) && !request.HasStatusFilter &&
 			request.Since.Equal(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
 		if err != nil || !isExpected {
@@ -135,7 +135,7 @@ func TestSelectionDependsOnTheGroupAndTheTypesFilters(t *testing.T) {
 		"Group/1/%24export":                     false,
 		"$export?_typeFilter=Flag?a=b,Goal?c=d": false,
 	} {
-		request, err := parseRequest("https://ehr.example/FHIR/R4/" + operation)
+		request, err := parseRequest("https://ehr.example/FHIR/R4/"+operation, "")
 		if actual := request.HashSelection("Goal") == (Request{}).HashSelection("Goal"); err != nil || actual != isWhole {
 			t.Errorf("%s selects every Goal: %t, error %v; expected %t", operation, actual, err, isWhole)
 		}
@@ -146,7 +146,7 @@ func TestSelectionDependsOnTheGroupAndTheTypesFilters(t *testing.T) {
 func TestKnownMembersAndParametersAreAccepted(t *testing.T) {
 	const members = `"output":[],"requiresAccessToken":true,"outcome":[],"extension":{"a":1},"message":"done","other":null,` +
 		`"request":"https://ehr.example/$export?_outputFormat=ndjson&_container=a&_till=2026-01-01T00:00:00Z"`
-	manifest, err := LoadManifest(writeExport(t, members, nil))
+	manifest, err := LoadManifest(writeExport(t, members, nil), "")
 	if expected := time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC); err != nil || !manifest.Request.Until.Equal(expected) {
 		t.Errorf("Until = %v, error %v; expected %v", manifest.Request.Until, err, expected)
 	}
@@ -156,7 +156,7 @@ func TestKnownMembersAndParametersAreAccepted(t *testing.T) {
 func TestEverySpellingOfARequestsPathSelectsAlike(t *testing.T) {
 	expected := Request{groupID: "1"}.HashSelection("Flag")
 	for _, path := range []string{"Group/1/$export/", "Group/1//$export", "group/1/$export", "Group/1/_history/2/$export"} {
-		if request, err := parseRequest("https://ehr.example/fhir/" + path); err != nil || request.HashSelection("Flag") != expected {
+		if request, err := parseRequest("https://ehr.example/fhir/"+path, ""); err != nil || request.HashSelection("Flag") != expected {
 			t.Errorf("%s gives %+v, error %v; expected the Group 1", path, request, err)
 		}
 	}
@@ -164,7 +164,7 @@ func TestEverySpellingOfARequestsPathSelectsAlike(t *testing.T) {
 		"Patient/1/$export/", "Patient/a%20b/$export", "Patient%2F1/$export", "Encounter/1/$export", "Patient/1/$everything",
 		"Patient/1", "Group/$export",
 	} {
-		if request, err := parseRequest("https://ehr.example/fhir/" + path); err == nil {
+		if request, err := parseRequest("https://ehr.example/fhir/"+path, ""); err == nil {
 			t.Errorf("%s gives %+v, expected an error", path, request)
 		}
 	}

@@ -24,6 +24,9 @@ type Request struct {
 	Until time.Time // _until or _till, or zero
 	// HasStatusFilter means that a _typeFilter selects by a status. The export then lacks each resource whose status has ended.
 	HasStatusFilter bool
+	// PossiblePatientID is the segment that follows "patient" at the end of the path. The two segments either end the
+	// server's base URL, or select one patient on a server that ignores letter case. It is empty for every other path.
+	PossiblePatientID string
 
 	operationURL string   // without the query
 	groupID      string   // empty unless the export has only the members of a Group
@@ -71,25 +74,37 @@ var errSelectsPatients = errors.New("selecting patients leaves out the source's 
 // An implementation guide may define its own operation, such as $davinci-data-export.
 var operationPattern = regexp.MustCompile(`(?i)(?:(?:([^/]*)/)?([^/]*)/)?(?:_history/[^/]+/)?\$[a-z-]*export$`)
 
-// parseGroupID returns "" for an export of a whole server or of all patients. It refuses every path that selects otherwise.
-func parseGroupID(operationURL string) (string, error) {
-	parsed, err := url.Parse(operationURL)
-	if err != nil || operationURL == "" { // newer versions of the Bulk Data guide make the member optional
-		return "", err
+// parsePath sets what the path of r.operationURL selects. It accepts only an export of a whole server, of all patients
+// or of a Group. baseURL is the server's, or empty if that is unknown.
+func (r *Request) parsePath(baseURL string) error {
+	if r.operationURL == "" { // newer versions of the Bulk Data guide make the member optional
+		return nil
+	}
+	operation := r.operationURL
+	if baseURL != "" && r.HasBaseURL(baseURL) {
+		operation = "." + strings.TrimPrefix(operation, baseURL)
+	}
+	parsed, err := url.Parse(operation)
+	if err != nil {
+		return err
 	}
 	segments := operationPattern.FindStringSubmatch(path.Clean(parsed.Path))
 	if segments != nil && !strings.EqualFold(segments[2], "Group") {
-		isOwnType := func(resourceType string) bool { return strings.EqualFold(resourceType, segments[1]) }
-		switch {
-		case isOwnType(patientType):
-			return "", errSelectsPatients
-		case isOwnType("Group"):
-			return segments[2], nil
-		case !slices.ContainsFunc(chart.ResourceTypes, isOwnType): // so the segment belongs to the base URL
-			return "", nil
+		switch parent, child := segments[1], segments[2]; {
+		case parent == patientType:
+			return errSelectsPatients
+		case strings.EqualFold(parent, patientType):
+			r.PossiblePatientID = child
+			return nil
+		case strings.EqualFold(parent, "Group"):
+			r.groupID = child
+			return nil
+		case !slices.Contains(chart.ResourceTypes, parent): // so the segment belongs to the base URL
+			return nil
 		}
 	}
-	return "", fmt.Errorf("the path is %.128q, expected it to end in $export, Patient/$export or Group/<id>/$export", parsed.Path)
+	return fmt.Errorf("the path is %.128q, expected it to end in $export, Patient/$export or Group/<id>/$export "+
+		"after the server's --base-url", parsed.Path)
 }
 
 // checkParameters refuses each parameter that may leave out resources or elements in a way that import cannot track.
@@ -109,10 +124,10 @@ func checkParameters(parameters url.Values) error {
 	return nil
 }
 
-func parseRequest(requestURL string) (request Request, err error) {
+func parseRequest(requestURL, baseURL string) (request Request, err error) {
 	operation, query, _ := strings.Cut(requestURL, "?")
 	request.operationURL = operation
-	if request.groupID, err = parseGroupID(operation); err != nil {
+	if err := request.parsePath(baseURL); err != nil {
 		return request, err
 	}
 	// Servers repeat the URL as they received it, often with the plus sign of a time zone unescaped.
