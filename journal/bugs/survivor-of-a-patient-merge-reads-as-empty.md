@@ -1,8 +1,8 @@
-# The survivor of a patient merge has no allergies
+# The survivor of a patient merge had no allergies
 
-- **ID:** s1client-merge. **Promise:** FH4. **Status:** open.
+- **ID:** s1client-merge. **Promise:** FH4. **Status:** fixed.
 - **Found by:** a model-run tester of the clients and connectors.
-- **Symptom:** A source merges two patients with `Patient.link`, and leaves an allergy with the replaced one. While the `patient-merged` conflict is open, the survivor's search is empty, without a warning.
-- **Cause:** The conflict belongs to the `Patient` list, and marks no other list.
-- **A possible fix:** Mark the survivor's lists of each type that the replaced chart has, until the conflict ends. Those marks need an owner in the binding, as the marks of gaps have, so that undo and restore clear them. It has not been attempted.
-- **Test:** `TestSurvivorOfAnOpenPatientMergeHasNoEmptyList` is expected to fail.
+- **Symptom:** A source merges two patients with `Patient.link`, and leaves an allergy with the replaced one. While the `patient-merged` conflict was open, the survivor's search was empty, without a warning.
+- **Cause:** The conflict belongs to the `Patient` list, and marked no other list.
+- **Fix:** Import marks the lists that lack another linked chart's entries; see [the rule](../merged-patients.md), which also has the cost and a limit.
+- **Test:** `TestSurvivorOfAnOpenPatientMergeHasNoEmptyList`, with a kill at every write, `TestMarksOfAPatientMergeEndWithItsConflict` and `TestMarksOfAPatientMergeFollowTheEntries`.

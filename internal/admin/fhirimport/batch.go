@@ -104,6 +104,9 @@ func (b *batch) run(ctx context.Context) error {
 }
 
 func (b *batch) storeResults(ctx context.Context) error {
+	if err := b.markSplitCharts(ctx); err != nil {
+		return err
+	}
 	var writes []*listUpdate
 	var steps []merge.Step
 	ledgers := map[string]merge.Ledger{}

@@ -33,6 +33,7 @@ type bindingStage struct {
 	verdicts     *plan.ShardQueue[verdict]            // by the patient's shard
 	blocked      *blockedCharts
 	group        *groupMembers // see newGroupMembers
+	split        *splitCharts
 
 	stageMutex     sync.Mutex                     // guards the following
 	verdictShards  plan.ShardSet                  // those that have a verdict
@@ -84,6 +85,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		verdicts:         plan.NewShardQueue[verdict](r.plan.Options),
 		blocked:          newBlockedCharts(slices.Sorted(maps.Keys(r.plan.Types))),
 		group:            r.newGroupMembers(),
+		split:            &splitCharts{linkedIDs: map[string][]string{}, incompleteKeys: map[fhir.SourcePatient][]string{}},
 		unbindRequests:   map[fhir.SourcePatient]string{},
 		leavers:          map[fhir.SourcePatient]*leaver{},
 		reassignedCharts: map[string]bool{},

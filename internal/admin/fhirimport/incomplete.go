@@ -77,7 +77,7 @@ func formatMarkOwner(source string, patient fhir.SourcePatient) string {
 // which may remove their entries or add their chart's Patient.
 func (s *bindingStage) setGapMarks(ctx context.Context) error {
 	return s.visitGapShards(ctx, func(ctx context.Context, shard int) error {
-		return s.writeShardMarks(ctx, shard, false, func(binding identity.Binding) []string {
+		return s.writeShardMarks(ctx, shard, false, func(_ fhir.SourcePatient, binding identity.Binding) []string {
 			if s.source.IsUndo {
 				binding.RevertRuns(s.state.isUndone, nil)
 			}
@@ -90,12 +90,25 @@ func (s *bindingStage) setGapMarks(ctx context.Context) error {
 // It follows the merge, because only that supplies the resources of a closed gap.
 func (s *bindingStage) updateGapMarks(ctx context.Context) error {
 	return s.visitGapShards(ctx, func(ctx context.Context, shard int) error {
-		if err := s.writeShardMarks(ctx, shard, true, identity.Binding.ListIncompleteKeys); err != nil {
+		if err := s.writeShardMarks(ctx, shard, true, s.listIncompleteKeys); err != nil {
 			return err
 		}
-		_, err := s.storeMarkedKeys(ctx, shard, identity.Binding.ListIncompleteKeys)
+		_, err := s.storeMarkedKeys(ctx, shard, s.listIncompleteKeys)
 		return err
 	})
+}
+
+// keyLister returns the sorted keys of some lists of the chart of patient.
+type keyLister func(patient fhir.SourcePatient, binding identity.Binding) []string
+
+// listIncompleteKeys is the keyLister of the marks that remain after the merge.
+func (s *bindingStage) listIncompleteKeys(patient fhir.SourcePatient, binding identity.Binding) []string {
+	return mergeKeys(binding.ListIncompleteKeys(), s.split.incompleteKeys[patient])
+}
+
+// mergeKeys returns the sorted union of first and second.
+func mergeKeys(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 // visitGapShards calls visit for each shard whose bindings may have gaps or marks, unless this is a dry run.
@@ -114,17 +127,17 @@ func (s *bindingStage) visitGapShards(ctx context.Context, visit func(ctx contex
 // A binding has a key before that list is marked, and until the mark is cleared.
 // So the next command finishes the work of an interrupted one.
 func (s *bindingStage) writeShardMarks(
-	ctx context.Context, shard int, clearsOthers bool, listKeys func(identity.Binding) []string,
+	ctx context.Context, shard int, clearsOthers bool, listKeys keyLister,
 ) error {
-	bindings, err := s.storeMarkedKeys(ctx, shard, func(binding identity.Binding) []string {
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(binding.MarkedKeys, listKeys(binding)))))
+	bindings, err := s.storeMarkedKeys(ctx, shard, func(patient fhir.SourcePatient, binding identity.Binding) []string {
+		return mergeKeys(binding.MarkedKeys, listKeys(patient, binding))
 	})
 	if err != nil {
 		return err
 	}
 	for _, patient := range slices.Sorted(maps.Keys(bindings)) {
 		owner := formatMarkOwner(s.source.Name, patient)
-		incompleteKeys := listKeys(bindings[patient])
+		incompleteKeys := listKeys(patient, bindings[patient])
 		for _, key := range bindings[patient].MarkedKeys {
 			isIncomplete := slices.Contains(incompleteKeys, key)
 			if !isIncomplete && !clearsOthers {
@@ -140,13 +153,13 @@ func (s *bindingStage) writeShardMarks(
 
 // storeMarkedKeys sets the MarkedKeys of each binding of shard to the result of listKeys, and returns the bindings.
 func (s *bindingStage) storeMarkedKeys(
-	ctx context.Context, shard int, listKeys func(identity.Binding) []string,
+	ctx context.Context, shard int, listKeys keyLister,
 ) (bindings bindingMap, err error) {
 	err = s.updateShard(ctx, shard, func(stored *ledgerShard) error {
 		bindings = stored.Bindings
 		result := bulk.ErrUnchanged
 		for patient, binding := range bindings {
-			if keys := listKeys(binding); !slices.Equal(keys, binding.MarkedKeys) {
+			if keys := listKeys(patient, binding); !slices.Equal(keys, binding.MarkedKeys) {
 				binding.MarkedKeys = keys
 				bindings[patient] = binding
 				result = nil

@@ -1,22 +1,88 @@
 package fhirimport
 
 import (
-	"slices"
+	"bytes"
+	"fmt"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
+const patientMerged = merge.ReasonPatientMerged
+
+// formatLinkedPatient returns a Patient whose link of linkType names the patient with otherID.
+func formatLinkedPatient(id int, linkType string, otherID int) string {
+	const format = `{"link":[{"type":%q,"other":{"reference":"Patient/%d"}}],%s`
+	return fmt.Sprintf(format, linkType, otherID, formatPatient(id, "A", 1940)[1:])
+}
+
+// newSplitCharts returns a cluster in which one person has the charts 0 to 2, and an allergy only in chart 1.
+func newSplitCharts(t *testing.T) *testCluster {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north",
+		formatPatient(0, "A", 1940), formatPatient(1, "A", 1940), formatPatient(2, "A", 1940), formatAllergy("a", 1, "latex")))
+	return c
+}
+
+// s1client-merge
 func TestSurvivorOfAnOpenPatientMergeHasNoEmptyList(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1client-merge", "reads as empty", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		survivor := formatPatient(0, "A", 1940)
-		c.checkConflicts(c.newImport("north", survivor, formatPatient(1, "A", 1940), formatAllergy("a", 1, "latex")))
-		survivor = `{"link":[{"type":"replaces","other":{"reference":"Patient/1"}}],` + survivor[1:]
-		c.checkConflicts(c.newImport("north", survivor), merge.ReasonPatientMerged)
-		if slices.Contains(c.listEmptyLists(), formatKey(0)) {
-			t.Error("the survivor's allergy list reads as empty, expected a mark")
+	t.Parallel()
+	for _, linked := range []string{formatLinkedPatient(0, "replaces", 1), formatLinkedPatient(1, "replaced-by", 0)} {
+		for writeCount, isKilled := 0, true; isKilled; writeCount++ {
+			c := newSplitCharts(t)
+			next := c.newImport("north", linked)
+			isKilled = c.killAfterWrites(next, writeCount)
+			if c.hasLinkedPatient(0) || c.hasLinkedPatient(1) {
+				c.checkMark(formatKey(0), true)
+			}
+			c.checkConflicts(next, patientMerged)
+			c.checkMark(formatKey(0), true)
+			c.checkMark(formatKey(1), false)
+			c.checkMark(formatKey(2), false)
 		}
-	})
+	}
+}
+
+func (c *testCluster) hasLinkedPatient(chartID int) bool {
+	record, err := c.Records.Read(c.t.Context(), formatListKey(chartID, patientType))
+	requireNoError(c.t, err)
+	return bytes.Contains(record.Value, []byte(`"link"`))
+}
+
+func TestMarksOfAPatientMergeEndWithItsConflict(t *testing.T) {
+	t.Parallel()
+	for name, endConflict := range map[string]func(*testCluster){
+		"resolution": func(c *testCluster) { c.resolveAll(merge.KeepStored) },
+		"undo":       func(c *testCluster) { c.checkUndo("north-2", 0) },
+		"unlinking":  func(c *testCluster) { c.checkConflicts(c.newImport("north", formatPatient(1, "A", 1940))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSplitCharts(t)
+			c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
+			endConflict(c)
+			c.checkMark(formatKey(0), false)
+		})
+	}
+}
+
+func TestMarksOfAPatientMergeFollowTheEntries(t *testing.T) {
+	t.Parallel()
+	c := newSplitCharts(t)
+	chain := c.newImport("north", formatLinkedPatient(1, "replaced-by", 2), formatLinkedPatient(2, "replaced-by", 0))
+	c.checkConflicts(chain, patientMerged, patientMerged)
+	c.resolveAll(merge.KeepStored)
+	c.checkUndo("north-3", 2)
+	c.checkMark(formatKey(0), true)
+	c.checkMark(formatKey(2), true)
+
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), patientMerged, patientMerged)
+	c.checkMark(formatKey(0), false)
+	c.checkMark(formatKey(1), true)
+}
+
+func TestLinkToAPatientWithoutAChartMarksNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatLinkedPatient(0, "replaces", 1), formatAllergy("a", 0, "latex")), patientMerged)
+	c.checkMark(formatKey(0), false)
+	c.checkMark(formatKey(1), false)
 }

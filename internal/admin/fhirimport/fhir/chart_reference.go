@@ -1,0 +1,13 @@
+package fhir
+
+import "strings"
+
+// ParseChartReference returns the ID of the chart that a reference in an imported resource names. The result is empty
+// for a patient that the patient map lacks, and for one of another server than that at baseURL, which may be empty.
+func ParseChartReference(text, baseURL string) string {
+	target := ParseReference(text)
+	if !target.isPatient() || target.isExternal(baseURL) || strings.HasPrefix(text, sourceURLPrefix) {
+		return ""
+	}
+	return target.GetID()
+}

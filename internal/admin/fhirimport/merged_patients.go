@@ -1,0 +1,122 @@
+package fhirimport
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file marks the lists of a person whose entries are in several charts. See journal/merged-patients.md.
+
+// splitCharts is what one command has found out from the source's open patient-merged conflicts.
+type splitCharts struct {
+	mutex          sync.Mutex                      // guards the following, and serializes markLinkedCharts
+	linkedIDs      map[string][]string             // by chart ID, the sorted IDs of all charts of its person
+	incompleteKeys map[fhir.SourcePatient][]string // of the lists that lack entries which a linked chart has
+}
+
+// markSplitCharts precedes the write of each conflict, and follows the merges of all lists other than Patients.
+// Every command visits every open conflict, so updateGapMarks clears the marks that this has not renewed.
+func (b *batch) markSplitCharts(ctx context.Context) error {
+	if b.pass != passChanges {
+		return nil
+	}
+	baseURL := cmp.Or(b.plan.Options.BaseURL, b.plan.Export.BaseURL, b.previousBaseURL)
+	for _, list := range b.lists {
+		for _, conflict := range list.result.Ledger.Conflicts {
+			chartIDs := conflict.ListMergedCharts(baseURL)
+			if len(chartIDs) == 0 {
+				continue
+			}
+			if err := b.bindings.markLinkedCharts(ctx, append(chartIDs, chart.ParsePatientID(list.Key))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// markLinkedCharts marks, in each chart of one person, the lists of the types that another of those charts has.
+func (s *bindingStage) markLinkedCharts(ctx context.Context, chartIDs []string) error {
+	s.split.mutex.Lock()
+	defer s.split.mutex.Unlock()
+	chartIDs = s.split.linkCharts(chartIDs)
+	chartsByType, err := s.findChartsByType(ctx, chartIDs)
+	if err != nil {
+		return err
+	}
+	for _, chartID := range chartIDs {
+		var keys []string
+		for _, resourceType := range slices.Sorted(maps.Keys(chartsByType)) {
+			if !slices.Equal(chartsByType[resourceType], []string{chartID}) {
+				keys = append(keys, chart.FormatKey(chartID, resourceType))
+			}
+		}
+		if err := s.markChartLists(ctx, chartID, keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// linkCharts records that chartIDs belong to one person, and returns the IDs of all charts of that person.
+func (c *splitCharts) linkCharts(chartIDs []string) []string {
+	linkedIDs := chartIDs
+	for _, chartID := range chartIDs {
+		linkedIDs = mergeKeys(linkedIDs, c.linkedIDs[chartID])
+	}
+	for _, chartID := range linkedIDs {
+		c.linkedIDs[chartID] = linkedIDs
+	}
+	return linkedIDs
+}
+
+// findChartsByType returns, for each type other than Patient, those of chartIDs that have or lack entries of it.
+func (r *importRun) findChartsByType(ctx context.Context, chartIDs []string) (map[string][]string, error) {
+	var mutex sync.Mutex
+	chartsByType := map[string][]string{}
+	err := r.visitChartLists(ctx, chartIDs, func(_ context.Context, key string, list records.Record) error {
+		lacksEntries := provenance.Decode(bulk.GetPlaintext(list)).IsIncomplete(r.source.Name)
+		if !chart.IsPatientKey(key) && (lacksEntries || chart.HasEntries(list.Value)) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			chartsByType[path.Base(key)] = append(chartsByType[path.Base(key)], chart.ParsePatientID(key))
+		}
+		return nil
+	})
+	return chartsByType, err
+}
+
+// markChartLists marks keys, which belong to the chart with chartID, for each patient that the source has bound to it.
+func (s *bindingStage) markChartLists(ctx context.Context, chartID string, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	charts, _, err := bulk.ReadState[chartShard](ctx, s.store, formatChartShardKey(plan.GetShard(chartID)))
+	for _, member := range charts.Charts[chartID].Members {
+		if err != nil || member.IsFormer || member.Source != s.source.Name {
+			continue
+		}
+		s.split.incompleteKeys[member.Patient] = keys
+		shard := plan.GetPatientShard(member.Patient)
+		s.addShard(&s.gapShards, shard)
+		err = s.writeShardMarks(ctx, shard, false, func(patient fhir.SourcePatient, _ identity.Binding) []string {
+			if patient != member.Patient {
+				return nil
+			}
+			return keys
+		})
+	}
+	return err
+}

@@ -1,0 +1,18 @@
+# A person whose entries are in several charts
+
+**Problem.** A source merges two patients with `Patient.link`, and leaves an allergy with the replaced one. The survivor's search was empty ([s1client-merge](bugs/survivor-of-a-patient-merge-reads-as-empty.md)). If the source moved the allergy, the replaced patient's search was.
+
+**Rule.** Open `patient-merged` conflicts link charts, in both directions and transitively. A list of a linked chart is marked if another of those charts has entries of its type, or lacks some of the source's.
+
+- The marks precede the write of the conflict, and follow the merges of all lists other than Patients.
+- They belong to the patient that the source has bound to the marked chart, and are in that binding's `MarkedKeys`, like the marks of gaps. So restore tracks them, and no format changes.
+- Every command visits every open conflict, and afterwards clears each mark that it has not renewed. That covers resolutions, undos and removed links.
+
+| Option | Why not |
+|---|---|
+| Mark all 69 lists of both charts. | The usual merge moves every resource to the survivor, whose true lists would then fail. It also leaves 69 empty records. |
+| Mark the `Patient`, and let the FHIR API check it. | Only empty searches read the `Patient`, and the record interfaces never do. |
+
+**Cost.** Each command of the source reads 70 keys of each linked chart while the conflict is open.
+
+**Limit.** If a client or another source gives a linked chart its first entry of a type, the other charts get that mark with the source's next command.
