@@ -13,7 +13,7 @@ The lock is a file in the `go` command's temporary directory, so it binds only t
 Lowering the priority of the models was rejected, because two of their packages also start clusters, which would inherit it.
 
 The wrong values of `TestConstantEviction` (listed-41) were [empty refusals for overload](speed-independent-tests.md), and that entry has the causes of the other two tests.
-`TestByzantineServersChangeNoCountOrBackup` showed a product bug, 0.6 review-7. The failures of `TestServiceReturnsAfterCongestion` and `TestServersRecoverUnderLoad` under starvation were never traced.
+`TestByzantineServersChangeNoCountOrBackup` showed a product bug, 0.6 review-7. KB41's other tests [lack CPU time when they fail](bugs/tests-fail-under-cpu-starvation.md).
 
 The upgrade tests use release 0.5.0 at 24b5981d. A later commit for it, 0a242f6a, is not in the history.
 
@@ -25,3 +25,7 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 |---|---|---|
 | 4aaee54b | 70 to 115 | Passed in 24 minutes |
 | fc1e0a9f | 20 to 150 | Passed in 25 minutes |
+| d8e55802 | About 40 | Passed in 22.5 minutes |
+| d8e55802 | None, on the CI's own machine | Passed in 23 minutes |
+
+CI has no `promtool`. With Debian's, version 2.42, `alerts_test.yml` passed at d8e55802.

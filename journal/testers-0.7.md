@@ -33,6 +33,8 @@ At fc1e0a9f, 151 of 163 passed unchanged, in one run without the controls.
 
 Copies of the eight with a changed step pass. The scripts of archive-2, archive-5 and access-5 shift only the agent's clock, which no longer causes an expiry, so their passes prove little.
 
+At d8e55802, 158 of 163 controls passed. Those of core-6, fhir-15, fhir-16, restore-13 and review-5 fail for the reasons above.
+
 ## Untried leads
 
 - **Revocation:** wiped servers may satisfy an archive's request for the list. An indexed host without a record is skipped. A liar that has just joined may block `cluster apply`. `key activate` accepts an unpublished key after lost disks (seen once).
