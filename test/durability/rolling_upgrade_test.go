@@ -147,6 +147,33 @@ func TestRollingUpgradeIsLinearizable(t *testing.T) {
 	f.requireReleasedRecords(filepath.Join(root, "bundles", "ward", "client.toml"))
 }
 
+// Clients of both releases then compete while a server is down.
+func TestRollingUpgradeFromTheSixthReleaseIsLinearizable(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	sixthBinary, currentBinary := sixthRelease.buildBinary(t), clustertest.BuildBinary(t, "maskstore")
+	f, root := unpackRelease(t, sixthRelease)
+	f.startReleasedCluster(sixthBinary)
+	l := &upgradeLoad{fixture: f, history: &listHistory{handoverCounts: map[string]int{}}, previousBinary: sixthBinary}
+	defer l.stopWorkers()
+	f.waitForStatusOf(sixthBinary)
+	l.startPreviousEditors()
+
+	l.upgradeDaemons(currentBinary, sixthBinary)
+	l.startCurrentEditors()
+	requireNoError(t, f.Servers[0].Kill())
+	for range minHandoverCount {
+		f.waitForHandovers(l.history)
+	}
+	requireNoError(t, f.Servers[0].Start())
+	f.waitForStatus()
+	l.restartGateway(currentBinary)
+	f.waitForHandovers(l.history)
+
+	l.stopWorkers()
+	f.checkHistory(l.history)
+	f.requireReleasedRecords(filepath.Join(root, "bundles", "ward", "client.toml"))
+}
+
 // requireValueOrOpenProposal checks the record whose conditional write was interrupted, and removes it from f.expected.
 // An agent of an earlier release may have completed that write before the activation dropped it.
 func (f *fixture) requireValueOrOpenProposal(root string) {
