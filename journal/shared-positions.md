@@ -28,23 +28,24 @@ so that would apply after every power loss, and one liar could then block all of
 - Clients send nothing more, and wait for nothing more. The read latency of `mass-casualty` was not measured again.
 - Each agent sends up to 32 requests a second. While positions change, each has a table of about 130 bytes a server and a certificate. A server syncs one file and its directory at most once a second.
 - After a server's start, the agent needs one round to all servers and one more poll, within the catch-up's wait. A server that has just become silent prolongs the round to 2 s, and the copies during that wait are then skipped.
-- A directory that has begun to serve counts as old if it restarts before an agent of this release has polled it. That concerns refills by agents of cde44df9, and `recover` without an agent, until an agent next runs.
-  With two such sites in a restart, all but one become incomplete.
-- One new request, which a server of cde44df9 answers by closing the connection, so servers are upgraded first, as before. One new file on servers, which that release ignores. Two optional keys in `disk-positions`.
+- A server that cannot read its table, or a liar that pretends so, [delays the return from a power loss by up to 30 s](bugs/unreadable-table-counts-as-merged.md).
+- One new request, which a server of cde44df9 answers by closing the connection, so servers are upgraded first, as before. One new file on servers, which that release ignores. Four optional keys in `disk-positions`.
+- An unknown directory costs one more request, [for its term](directory-order.md).
 
 ## What remains of KB9
 
 Let w be an acknowledged write that the snapshots of most of a group lack. The old disks are detected unless one of these holds:
 
 1. **No table is later than the snapshots.** No agent ran between w and the failure, or the failure came within about three seconds: a poll, an exchange and a save.
-2. **No later table is reachable.** Every server and agent that has one is silent, lies or was restored too.
+2. **No later table is reachable.** Every server and agent that has one is silent, lies or was restored too. A server whose table stays unreadable for 30 s is silent in this sense.
+   A table whose signer is revoked or expired counts as a lie, because a thief can sign any position, and could otherwise make every disk old.
 
 Neither case can be detected. Take the twin run in which the disks are not restored: nobody writes w, everything loses power at the moment of the snapshots, and the at most b members that hold w in the first run are liars that forge it.
 Restored servers have the same bytes in both runs, including their tables. In case 1 all other tables and the agents' files are equal too. In case 2 those that differ belong to processes that can be equally silent in the twin, or to its liars.
 So the deciding agent gets the same replies. The twin is inside the fault model, where the group must serve again and must not return w. The agent therefore serves the old value in the first run too.
 With more than b correct holders of w, the catch-up's read does not fall below w anyway.
 
-A table that arrives after the activation changes nothing for a fully active server: the agent gives its directory a new ID, and [`status` does not report it](bugs/late-position-goes-unreported.md).
+A table that arrives after the activation changes nothing for a fully active server: the agent gives its directory a new ID, and [`status` fails](bugs/late-position-goes-unreported.md) if that concerns two sites.
 
 ## Tests
 

@@ -30,8 +30,9 @@ func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identit
 	if peer.Role == pki.RoleRepair && kind == wire.KindMarkStaleDisk {
 		return peer.Role
 	}
-	// Every client can ask for the positions. The agent needs the table to decide whether to mark.
-	if peer.Role == pki.RoleRepair && request.Positions != nil && request.Positions.Table.Stamp.Sequence == 0 {
+	// Every client can ask for the positions, and sees terms in ballots. The agent needs both to decide whether to mark.
+	readsTable := request.Positions != nil && request.Positions.Table.Stamp.Sequence == 0
+	if peer.Role == pki.RoleRepair && (readsTable || kind == wire.KindReportOpeningTerms) {
 		return peer.Role
 	}
 	isUnprovenAgent := peer.Role == pki.RoleRepair && !g.hasAdmitted(current, peer)

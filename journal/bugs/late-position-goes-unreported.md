@@ -1,10 +1,12 @@
-# `status` succeeds although a late position shows that active disks were old
+# `status` succeeded although a late position showed that active disks were old
 
-- **ID:** late-position. **Status:** open.
+- **ID:** late-position. **Status:** fixed.
 - **Found by:** the model-run developer of [shared positions](../shared-positions.md).
 - **Symptom:** Every disk of a group returns to a snapshot, and is activated while no later position is reachable (KB9). An agent with later positions then starts.
-  The servers go on serving without the lost writes, the agent logs nothing about it, and `status` succeeds.
-- **Cause:** For a fully active server, `comparePosition` takes a position that is behind for an old disk that has caught up, and only gives the directory a new ID.
-  That is right for one old disk, which its catch-up has masked. The agent does not count such disks by group, and its report has no field for them.
-- **Fix:** None was attempted. The finding would have to outlast the agent's restart, and an operator would need a way to dismiss it.
-- **Test:** `TestStatusFailsWhenALaterPositionShowsThatActiveDisksAreOld` in internal/repair/daemon is an expected failure.
+  The servers went on serving without the lost writes, the agent logged nothing about it, and `status` succeeded.
+- **Cause:** For a fully active server, the agent took a position that is behind for an old disk that has caught up, and only gave the directory a new ID.
+- **Fix:** If it finds such disks at two sites within a minute, it saves their servers in `old-disks` before it changes the IDs, which would remove the evidence. `status` fails until the operator deletes that directory.
+  A position from before a `recover` that may have lost writes is no finding, because the administrator has accepted that loss.
+- **Tests:** `TestStatusFailsWhenALaterPositionShowsThatActiveDisksAreOld` in internal/repair/daemon, and internal/harness/simulation/late_positions_test.go.
+- **Cost:** The field `old_disks` in the agent's report and in `status --json`. Two liars can cause a finding, which names them.
+- **Rejected:** Making the disks incomplete. They may have been masked one after another by an agent without positions, and the mark would then stop a correct group.

@@ -71,6 +71,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	for index, found := range findings {
 		agents[index].Release = found.Release
 		agents[index].ArchiveError = found.ArchiveError
+		agents[index].OldDisks = found.OldDisks
 		agents[index].MissedServers = listMissedServers(found, servers)
 	}
 	report.RepairAgents = agents

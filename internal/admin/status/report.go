@@ -100,6 +100,8 @@ type Agent struct {
 	MissedServers []string `json:"missed_servers,omitempty"`
 	// ArchiveError says why its archive may lack versions or values. The agent repairs nonetheless.
 	ArchiveError string `json:"archive_error,omitempty"`
+	// OldDisks are the servers that were activated on old disks before the agent learned their later positions.
+	OldDisks []string `json:"old_disks,omitempty"`
 }
 
 // Certificate is a certificate that expires within pki.ExpiryWarningPeriod.
@@ -137,7 +139,17 @@ func (r *Report) Err() error {
 	case r.BelowQuorumCount > 0:
 		return fmt.Errorf("%d partitions lack a write quorum of servers that are not suspects", r.BelowQuorumCount)
 	}
-	return errors.Join(r.checkAgents(r.RepairAgents, r.Servers), r.checkArchives())
+	return errors.Join(r.checkOldDisks(), r.checkAgents(r.RepairAgents, r.Servers), r.checkArchives())
+}
+
+func (r *Report) checkOldDisks() error {
+	for _, agent := range r.RepairAgents {
+		if len(agent.OldDisks) > 0 {
+			return fmt.Errorf(`servers were activated on old disks, so acknowledged writes may be lost; check the records, `+
+				`and then delete "old-disks" in the state directory of repair agent %s`, agent.ID)
+		}
+	}
+	return nil
 }
 
 func (r *Report) checkArchives() error {

@@ -103,6 +103,9 @@ func (r *Report) writeFindings(output io.Writer) {
 		} else if len(agent.MissedServers) > 0 {
 			fmt.Fprintf(output, "Repair agent %s does not reach %s.\n", agent.ID, strings.Join(agent.MissedServers, ", "))
 		}
+		if len(agent.OldDisks) > 0 {
+			fmt.Fprintf(output, "Repair agent %s has found that %s were activated on old disks.\n", agent.ID, strings.Join(agent.OldDisks, ", "))
+		}
 		if agent.ArchiveError != "" {
 			fmt.Fprintf(output, "Repair agent %s reports %s\n", agent.ID, agent.ArchiveError)
 		}

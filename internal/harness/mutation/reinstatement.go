@@ -35,6 +35,14 @@ var reinstatementMutations = []Mutation{
 		Old: "reported.AtOpening.DirectoryID == previous.DirectoryID && ", New: "",
 	},
 	{
+		Name: "listed-directory-may-be-later", File: "repair/agent/positions.go", Test: "TestReleasedFileShowsOldVolumes",
+		Old: "saved.IsUnnumbered() && !wasReplaced", New: "saved.IsUnnumbered()",
+	},
+	{
+		Name: "reopened-directory-may-be-later", File: "repair/agent/positions.go", Test: "TestUnseenVolumesWithRaisedTermsAreOld",
+		Old: " || !isFirstOpening(reported) {", New: " {",
+	},
+	{
 		Name: "floor-needs-no-witness", File: "repair/terms/partition.go", Test: "TestFloorWaitsForMembersThatHaveKeptTheirTerms",
 		Old: "min(m.partition.completeTerm, m.partition.witnessedTerm)", New: "m.partition.completeTerm",
 	},

@@ -72,6 +72,8 @@ func (a *adversary) handleCall(c *call) {
 		reply.Ticket = a.inventTicketReply(request)
 	case kind == wire.KindReportTerms || kind == wire.KindAdvance || kind == wire.KindSetFloor || kind == wire.KindReinstate:
 		reply.Terms = a.inventTerms(c, selected)
+	case kind == wire.KindReportOpeningTerms:
+		reply.Terms = a.inventTerms(c, selected)
 	case request.Minimum.IsExclusive():
 		reply = a.answerWriter(c, selected)
 	case kind == wire.KindFetchBatch:

@@ -16,6 +16,8 @@ func (t positionTable) GetEntry(serverID string) positions.Entry { return t[serv
 
 func (t positionTable) SetEntry(serverID string, entry positions.Entry) { t[serverID] = entry }
 
+func (positionTable) ListsAsReplaced(string, uint64) bool { return false }
+
 // positionSigner is a positions.Signer whose signature is a hash, which no simulated liar computes.
 type positionSigner struct{}
 

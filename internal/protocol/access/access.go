@@ -76,6 +76,8 @@ var permittedSenders = [256]senders{
 
 	wire.KindReadJournal:       repairAgent,
 	wire.KindExchangePositions: repairAgent,
+
+	wire.KindReportOpeningTerms: repairAgent,
 }
 
 // IsAuthorized reports whether principal may send request.

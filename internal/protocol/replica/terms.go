@@ -41,6 +41,22 @@ func (r *Replica) handleTermsRequest(role pki.Role, request *wire.Request, reply
 	return status
 }
 
+func (r *Replica) handleReportOpeningTerms(request *wire.Request, reply *wire.Reply) wire.Status {
+	if request.ReportTerms == nil {
+		return wire.StatusInvalid
+	}
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	if status := r.checkMembership(request.ReportTerms.Partitions); status != wire.StatusOK {
+		return status
+	}
+	reply.Terms = &wire.TermsReply{BootID: r.bootID.Load()}
+	for _, index := range request.ReportTerms.Partitions {
+		reply.Terms.Reports = append(reply.Terms.Reports, wire.TermReport{Term: r.partitions[index].openingTerm})
+	}
+	return wire.StatusOK
+}
+
 func listPartitions(terms []wire.PartitionTerm) []uint32 {
 	return convertSlice(terms, func(term wire.PartitionTerm) uint32 { return term.Partition })
 }

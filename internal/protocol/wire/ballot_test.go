@@ -27,6 +27,7 @@ var (
 		{Kind: KindReportTerms, ReportTerms: &ReportTermsRequest{Partitions: []uint32{1, 2}}},
 		{Kind: KindAdvance, Advance: &AdvanceRequest{Terms: []PartitionTerm{{1, 2}}}},
 		{Kind: KindSetFloor, SetFloor: &SetFloorRequest{BootID: 3, Terms: []PartitionTerm{{1, math.MaxUint64}}}},
+		{Kind: KindReportOpeningTerms, ReportTerms: &ReportTermsRequest{Partitions: []uint32{1}}},
 		{Kind: KindReinstate, Reinstate: &ReinstateRequest{BootID: 3, Partitions: []uint32{1, 2}}, AsksTermChanges: true},
 	}
 	ballotReplies = []Reply{

@@ -79,7 +79,7 @@ const MaxPromiseCount = 1_000_000
 
 func (c *codec) codeTermsRequest(r *Request) {
 	switch r.Kind {
-	case KindReportTerms:
+	case KindReportTerms, KindReportOpeningTerms:
 		c.codePartitions(&getControl(c, &r.ReportTerms).Partitions)
 	case KindAdvance:
 		c.codePartitionTerms(&getControl(c, &r.Advance).Terms)

@@ -50,6 +50,9 @@ type Options struct {
 	Positions positions.Store
 	// PositionSigner is required with Positions.
 	PositionSigner positions.Signer
+	// SaveOldDisks, if set, receives the servers at several sites that were activated on old disks.
+	// It must not block, and is called again until it reports that the finding is durable.
+	SaveOldDisks func(serverIDs []string) (isSaved bool)
 }
 
 // Agent catches up every server that is not active, repairs active ones, and names those that lie.
@@ -94,12 +97,14 @@ type watch struct {
 	openingID     uint64        // likewise
 	checkedAt     time.Duration // likewise
 	// mergedOpeningID is the latest opening after whose first poll the agent has merged the servers' tables.
-	mergedOpeningID uint64
-	isMerging       bool
-	hasOldDisk      bool
-	foundOldAt      time.Duration // when the old disk was found, or answered again after oldDiskTimeout
-	isDiskIntact    bool          // see isOpeningIntact
-	isRolledBack    bool          // its position has fallen without a restart
+	mergedOpeningID   uint64
+	isMerging         bool
+	hasOldDisk        bool
+	foundOldAt        time.Duration // when the old disk was found, or answered again after oldDiskTimeout
+	isDiskIntact      bool          // see isOpeningIntact
+	isRolledBack      bool          // its position has fallen without a restart
+	oldDirectoryID    uint64        // of the last old disk that was found before its activation
+	lateFindingEndsAt time.Duration // see saveLateFinding
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 

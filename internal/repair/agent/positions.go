@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/positions"
+	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -42,11 +44,19 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if reply == nil || !watch.isMerged(reply) {
 		return reply, pollErr
 	}
+	saved, err := a.advanceToLaterDirectory(server, watch, saved, reply)
+	if err != nil {
+		return nil, err
+	}
 	var command wire.Command
 	switch needsNewID := a.comparePosition(server, watch, saved, reply.Control); {
 	case watch.isRolledBack || a.isSecondOldDisk(server, watch):
 		command = &wire.MarkStaleDisk{BootID: reply.Control.BootID, IsIntact: watch.isDiskIntact}
 	case needsNewID:
+		wasFoundLate := reply.Control.Server.ActiveCount > 0 && watch.oldDirectoryID != reply.Control.Position.Current.DirectoryID
+		if wasFoundLate && !a.saveLateFinding(server, watch, saved) {
+			return reply, pollErr
+		}
 		command = &wire.ChangeDirectoryID{DirectoryID: reply.Control.Position.Current.DirectoryID}
 	default:
 		return reply, pollErr
@@ -55,7 +65,7 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if _, err := a.Call(server, wire.NewCommandRequest(mapID, command)); err != nil {
 		return nil, err
 	}
-	reply, err := a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: mapID})
+	reply, err = a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: mapID})
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +85,7 @@ func (a *Agent) mergePositions(server cluster.Server, watch *watch, openingID ui
 	watch.isMerging = true
 	a.env.Go(func() {
 		a.exchanger.MergeAfterRestart(server.ID)
+		a.mergeUnreadableTables(server.ID)
 		watch.mergedOpeningID = openingID
 		watch.isMerging = false
 		ended.Notify()
@@ -88,7 +99,7 @@ func (a *Agent) mergePositions(server cluster.Server, watch *watch, openingID ui
 func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved positions.Entry, status *wire.ControlReply) (needsNewID bool) {
 	reported, now := status.Position, a.env.Now()
 	isOtherDirectory := saved.IsOtherDirectory(reported)
-	wasReplaced := isOtherDirectory && reported.Current.DirectoryID == saved.Previous.DirectoryID
+	wasReplaced := a.wasReplaced(server, saved, reported)
 	// Any directory but a new one may lack the saved one's writes, whether or not an agent has seen it before.
 	isForeign := wasReplaced || (isOtherDirectory && !isNewDirectory(status))
 	isBehind := wasReplaced || saved.IsAheadOf(reported)
@@ -98,17 +109,21 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved posit
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
 	isOld := (isBehind || isForeign || (watch.hasOldDisk && !isNewDirectory(status))) && mayBeSource
 	isNewlyOld := isOld && !watch.hasOldDisk
+	isIntact := isOpeningIntact(reported, saved, isForeign, wasReplaced)
 	if reported.OpeningID != watch.openingID {
 		// Copies advance the position of an old disk, so a restart does not make it intact.
-		watch.isDiskIntact = (watch.isDiskIntact || !watch.hasOldDisk) && isOpeningIntact(reported, saved, isForeign)
+		watch.isDiskIntact = (watch.isDiskIntact || !watch.hasOldDisk) && isIntact
 		watch.openingID = reported.OpeningID
-	} else if isNewlyOld && !isOpeningIntact(reported, saved, isForeign) { // A table has arrived late.
+	} else if isNewlyOld && !isIntact { // A table has arrived late.
 		watch.isDiskIntact = false
 	}
 	watch.isDiskIntact = watch.isDiskIntact && !hasFallen
 	keepsDirectoryID := reported.Current.DirectoryID == watch.directoryID
 	watch.isRolledBack, watch.directoryID = hasFallen || watch.isRolledBack && keepsDirectoryID, reported.Current.DirectoryID
 	needsNewID = (isBehind || watch.hasOldDisk && keepsDirectoryID) && !mayBeSource
+	if isOld {
+		watch.oldDirectoryID = reported.Current.DirectoryID
+	}
 	if isNewlyOld {
 		a.logger.Warn("a server has started from an old copy of its disk", "server", server.ID)
 	}
@@ -118,7 +133,7 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved posit
 	// The saved directory stays the current one until the other has served. An empty one is not even the first.
 	isCurrentDirectory := status.Server.ActiveCount > 0 || (!isOtherDirectory && (mayBeSource || !saved.IsZero()))
 	if !isOld && !needsNewID && !watch.isRolledBack && isCurrentDirectory {
-		a.exchanger.SaveEntry(server.ID, saved.Advance(reported))
+		a.savePosition(server, saved, status)
 	}
 	if watch.acceptance = nil; !isOld && reported.BeforeRepair != (wire.LogPosition{}) {
 		watch.acceptance = &wire.AcceptDisk{OpeningID: reported.OpeningID}
@@ -126,6 +141,56 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved posit
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
 	watch.checkedAt = now
 	return needsNewID
+}
+
+func (a *Agent) savePosition(server cluster.Server, saved positions.Entry, status *wire.ControlReply) {
+	entry := saved.Advance(status.Position)
+	if a.terms != nil {
+		entry.Term = cmp.Or(a.terms.FindFlooredTerm(server.ID, status.BootID), entry.Term)
+	}
+	a.exchanger.SaveEntry(server.ID, entry)
+}
+
+// wasReplaced reports whether the directory of reported is known to precede that of saved.
+func (a *Agent) wasReplaced(server cluster.Server, saved positions.Entry, reported wire.DiskPosition) bool {
+	directoryID := reported.Current.DirectoryID
+	isKnown := directoryID == saved.Previous.DirectoryID || a.options.Positions.ListsAsReplaced(server.ID, directoryID)
+	return saved.IsOtherDirectory(reported) && isKnown
+}
+
+// advanceToLaterDirectory returns the entry with which status must be compared. That is saved, unless the server has started
+// with an unknown directory whose term shows that it was caught up after saved: an earlier one has a term below saved's floor.
+func (a *Agent) advanceToLaterDirectory(server cluster.Server, watch *watch, saved positions.Entry, status *wire.Reply) (positions.Entry, error) {
+	reported := status.Control.Position
+	isUnknown := saved.IsOtherDirectory(reported) && !isNewDirectory(status.Control) && !a.wasReplaced(server, saved, reported)
+	isUndecided := isUnknown && !watch.hasOldDisk && mayBeRecoveringSource(status.Control)
+	clusterMap := a.env.Store().Map()
+	canAskTerm := saved.Term.Term != 0 && status.Map == clusterMap.ID() && isMemberOf(clusterMap, server, saved.Term.Partition)
+	if !isUndecided || !canAskTerm || !isFirstOpening(reported) {
+		return saved, nil
+	}
+	partitions := &wire.ReportTermsRequest{Partitions: []uint32{saved.Term.Partition}}
+	reply, err := a.Call(server, &wire.Request{Kind: wire.KindReportOpeningTerms, Map: status.Map, ReportTerms: partitions})
+	switch {
+	case err != nil:
+		return saved, err
+	case reply.Terms.BootID != status.Control.BootID:
+		return saved, errUncheckedDisk
+	case reply.Terms.Reports[0].Term > saved.Term.Term:
+		return saved.Advance(reported), nil
+	}
+	return saved, nil
+}
+
+func isMemberOf(clusterMap *cluster.Map, server cluster.Server, partition uint32) bool {
+	isServer := func(member cluster.Server) bool { return member.ID == server.ID }
+	return partition < uint32(clusterMap.PartitionCount) && slices.ContainsFunc(remote.GetMembers(clusterMap, partition), isServer)
+}
+
+// isFirstOpening reports whether the directory has been activated since its last change in an earlier opening,
+// which may have raised its terms.
+func isFirstOpening(reported wire.DiskPosition) bool {
+	return reported.BeforeRepair == reported.AtOpening
 }
 
 // isNewDirectory reports whether the running server has created its directory, or has been marked. Both take the boot ID as
@@ -143,14 +208,16 @@ func mayBeRecoveringSource(status *wire.ControlReply) bool {
 }
 
 // isOpeningIntact reports whether the server's directory has all that an agent last saw in it. Another directory must also
-// be the one that the saved directory has replaced, and in its first opening since, because an earlier one may have raised its terms.
-func isOpeningIntact(reported wire.DiskPosition, saved positions.Entry, isForeign bool) bool {
+// be the one that the saved directory has replaced, and in its first opening since.
+// Beside an unnumbered entry, an unknown directory may be the later one, so only the group's terms can tell.
+func isOpeningIntact(reported wire.DiskPosition, saved positions.Entry, isForeign, wasReplaced bool) bool {
 	if !isForeign {
 		return !saved.IsAheadOf(reported)
 	}
 	previous := saved.Previous
-	isFirstOpening := reported.BeforeRepair == reported.AtOpening
-	return reported.AtOpening.DirectoryID == previous.DirectoryID && isFirstOpening && !reported.AtOpening.IsBehind(previous)
+	isPrevious := reported.AtOpening.DirectoryID == previous.DirectoryID && !reported.AtOpening.IsBehind(previous)
+	mayBeLater := saved.IsUnnumbered() && !wasReplaced
+	return (isPrevious || mayBeLater) && isFirstOpening(reported)
 }
 
 // hasIntactDisk implements terms.Keeper.HasIntactDisk.

@@ -20,6 +20,8 @@ type Report struct {
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Reached holds the IDs of the other servers of the agent's map. It is nil from an agent of an earlier release.
 	Reached []string `json:"reached,omitzero"`
+	// OldDisks holds the IDs of the servers that were activated on old disks, until the operator dismisses that.
+	OldDisks []string `json:"old_disks,omitempty"`
 	// ArchiveError says why the agent's archive may lack versions or values.
 	ArchiveError string `json:"archive_error,omitempty"`
 }

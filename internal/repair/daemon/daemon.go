@@ -23,6 +23,7 @@ type daemon struct {
 	*Connection
 	agent     *agent.Agent
 	positions *positionFile
+	oldDisks  *oldDiskDirectory
 	archive   *archive.Service // may be nil
 }
 
@@ -41,10 +42,12 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	if err != nil {
 		return err
 	}
+	oldDisks := newOldDiskDirectory(configuration.StateDirectory, logger)
 	agent := agent.New(connection, agent.Options{
 		Logger: logger, Positions: positions, PositionSigner: positionSigner{connection}, CommitSweepInterval: commitSweepInterval,
+		SaveOldDisks: oldDisks.saveServers,
 	})
-	d := &daemon{Connection: connection, agent: agent, positions: positions}
+	d := &daemon{Connection: connection, agent: agent, positions: positions, oldDisks: oldDisks}
 	d.Go(d.agent.Run)
 	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
 	group, ctx := errgroup.WithContext(ctx)

@@ -29,8 +29,9 @@ const (
 
 // positionFile is a positions.Store in the agent's state directory.
 type positionFile struct {
-	path   string
-	logger *slog.Logger
+	path     string
+	logger   *slog.Logger
+	replaced replacedDirectories // never modified
 
 	mutex         sync.Mutex
 	entries       map[string]positions.Entry
@@ -53,7 +54,7 @@ func openPositionFile(ctx context.Context, stateDirectory string, logger *slog.L
 	}
 	if err == nil {
 		var entries map[string]positions.Entry
-		entries, err = decodePositions(data)
+		entries, f.replaced, err = decodePositions(data)
 		maps.Copy(f.entries, entries)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -72,6 +73,11 @@ func (f *positionFile) SetEntry(serverID string, entry positions.Entry) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.entries[serverID] = entry
+}
+
+func (f *positionFile) ListsAsReplaced(serverID string, directoryID uint64) bool {
+	_, isListed := f.replaced[formatReplacedKey(serverID, directoryID)]
+	return isListed
 }
 
 // saveUntilDone saves the positions after each interval in which they have changed, and when ctx ends.
@@ -120,7 +126,7 @@ func (f *positionFile) checkSaved(now time.Time) error {
 }
 
 func (f *positionFile) savePositions(entries map[string]positions.Entry) error {
-	data, err := encodePositions(entries)
+	data, err := encodePositions(entries, f.replaced)
 	if err != nil {
 		return err
 	}

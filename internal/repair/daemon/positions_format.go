@@ -3,6 +3,7 @@ package daemon
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"strings"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -14,7 +15,7 @@ import (
 const (
 	positionFormatVersion = 1
 	// unreadableKeySuffix follows a server's ID in the key of positions.Entry.Unreadable.
-	// Release 0.6.0 also wrote a key with "/" for each replaced directory, which is ignored.
+	// Release 0.6.0 also wrote a key with "/" and the ID of each replaced directory. Those keys are kept, and none is added.
 	unreadableKeySuffix = "/unreadable"
 )
 
@@ -29,9 +30,11 @@ type storedDiskPosition struct {
 	Current           storedLogPosition `json:"Current"`
 	BeforeRepair      storedLogPosition `json:"BeforeRepair"`
 	HasUnreadableData bool              `json:"HasUnreadableData"`
-	// Release 0.6.0 neither writes nor reads these two.
+	// Release 0.6.0 neither writes nor reads the remaining keys.
 	DirectoryNumber uint64            `json:"DirectoryNumber,omitzero"`
 	Previous        storedLogPosition `json:"Previous,omitzero"`
+	TermPartition   uint32            `json:"TermPartition,omitzero"`
+	Term            uint64            `json:"Term,omitzero"`
 }
 
 type storedLogPosition struct {
@@ -61,12 +64,22 @@ func decodeDiskPosition(stored storedDiskPosition) wire.DiskPosition {
 	}
 }
 
-func encodePositions(entries map[string]positions.Entry) ([]byte, error) {
+// replacedDirectories has the keys that formatReplacedKey returns.
+type replacedDirectories map[string]storedDiskPosition
+
+func formatReplacedKey(serverID string, directoryID uint64) string {
+	return fmt.Sprintf("%s/%x", serverID, directoryID)
+}
+
+func encodePositions(entries map[string]positions.Entry, replaced replacedDirectories) ([]byte, error) {
 	servers := make(map[string]storedDiskPosition, len(entries))
+	maps.Copy(servers, replaced)
 	for serverID, entry := range entries {
 		stored := encodeDiskPosition(entry.DiskPosition)
 		stored.DirectoryNumber = entry.DirectoryNumber
 		stored.Previous = storedLogPosition(entry.Previous)
+		stored.TermPartition = entry.Term.Partition
+		stored.Term = entry.Term.Term
 		servers[serverID] = stored
 		if entry.Unreadable.OpeningID != 0 {
 			servers[serverID+unreadableKeySuffix] = encodeDiskPosition(entry.Unreadable)
@@ -75,24 +88,29 @@ func encodePositions(entries map[string]positions.Entry) ([]byte, error) {
 	return json.Marshal(positionDocument{positionFormatVersion, servers})
 }
 
-func decodePositions(data []byte) (map[string]positions.Entry, error) {
+func decodePositions(data []byte) (map[string]positions.Entry, replacedDirectories, error) {
 	var document positionDocument
 	if err := json.Unmarshal(data, &document); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if document.FormatVersion != positionFormatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", document.FormatVersion, positionFormatVersion)
+		return nil, nil, fmt.Errorf("format version is %d, expected %d", document.FormatVersion, positionFormatVersion)
 	}
 	entries := make(map[string]positions.Entry, len(document.Servers))
-	for key := range document.Servers {
+	replaced := replacedDirectories{}
+	for key, position := range document.Servers {
 		serverID, _, _ := strings.Cut(key, "/")
+		if key == formatReplacedKey(serverID, position.Current.DirectoryID) {
+			replaced[key] = position
+		}
 		stored := document.Servers[serverID]
 		entries[serverID] = positions.Entry{
 			DiskPosition:    decodeDiskPosition(stored),
 			Unreadable:      decodeDiskPosition(document.Servers[serverID+unreadableKeySuffix]),
 			DirectoryNumber: stored.DirectoryNumber,
 			Previous:        wire.LogPosition(stored.Previous),
+			Term:            wire.PartitionTerm{Partition: stored.TermPartition, Term: stored.Term},
 		}
 	}
-	return entries, nil
+	return entries, replaced, nil
 }

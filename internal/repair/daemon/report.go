@@ -47,8 +47,14 @@ func (d *daemon) admitCaller(writer http.ResponseWriter, request *http.Request) 
 func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger *slog.Logger) error {
 	credentials, store, mux := d.Credentials, d.Store(), http.NewServeMux()
 	mux.HandleFunc("GET "+reportPath, func(writer http.ResponseWriter, _ *http.Request) {
+		oldDisks, err := d.oldDisks.listServers()
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
 		writer.Header().Set("Content-Type", "application/json")
 		report := d.getReport()
+		report.OldDisks = oldDisks
 		report.Release = buildinfo.GetVersion()
 		if err := d.checkArchive(); err != nil {
 			report.ArchiveError = err.Error()

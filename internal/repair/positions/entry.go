@@ -5,6 +5,7 @@ package positions
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -14,6 +15,8 @@ type Store interface {
 	// GetEntry returns the zero Entry for an unknown server.
 	GetEntry(serverID string) Entry
 	SetEntry(serverID string, entry Entry)
+	// ListsAsReplaced reports whether this agent, under release 0.6.0, has seen another directory replace directoryID.
+	ListsAsReplaced(serverID string, directoryID uint64) bool
 }
 
 // Entry is what is known about one server's disk. Its size does not depend on what the server reports.
@@ -22,11 +25,20 @@ type Entry struct {
 	wire.DiskPosition
 	// Unreadable, unless zero, is a later position, at which read errors hid the end of the log with which the server started.
 	Unreadable wire.DiskPosition
-	// DirectoryNumber rises whenever another directory of the server has served. It may wrap around.
+	// DirectoryNumber rises whenever another directory of the server has served. It may wrap around, but skips 0,
+	// which means that the entry is from a file of release 0.6.0 and has no order among other directories.
 	DirectoryNumber uint64
 	// Previous is the last position of the directory that the current one has replaced, or zero.
 	Previous wire.LogPosition
+	// Term, unless zero, is the term of one partition in which the latest opening had a floor.
+	// Only a directory that has been in use since can have a higher one.
+	Term wire.PartitionTerm
 }
+
+// IsUnnumbered reports whether e has a position without a DirectoryNumber.
+func (e Entry) IsUnnumbered() bool { return !e.IsZero() && e.DirectoryNumber == 0 }
+
+func incrementNumber(directoryNumber uint64) uint64 { return max(directoryNumber+1, 1) }
 
 // GetLatest returns the last position, whether or not it could be compared.
 func (e Entry) GetLatest() wire.DiskPosition { return cmp.Or(e.Unreadable, e.DiskPosition) }
@@ -55,8 +67,12 @@ func (e Entry) HasFallenTo(reported wire.DiskPosition) bool {
 // Advance returns the entry that follows e once reported is accepted.
 func (e Entry) Advance(reported wire.DiskPosition) Entry {
 	if e.IsOtherDirectory(reported) {
-		e.DirectoryNumber++
+		e.DirectoryNumber = incrementNumber(e.DirectoryNumber)
 		e.Previous = e.GetLatest().Current
+	}
+	e.DirectoryNumber = max(e.DirectoryNumber, 1)
+	if reported.OpeningID != e.GetLatest().OpeningID {
+		e.Term = wire.PartitionTerm{}
 	}
 	isEndUnknown := reported.AtOpening.Length == wire.UnknownLength || reported.BeforeRepair.Length == wire.UnknownLength
 	if isEndUnknown && reported.HasUnreadableData {
@@ -70,6 +86,7 @@ func (e Entry) Advance(reported wire.DiskPosition) Entry {
 
 // Merge returns an entry that shows every old disk which preferred or other shows, unless the other
 // has a later directory. If neither is the later one, the result has the position of preferred.
+// A numbered directory counts as later than an unnumbered one.
 func Merge(preferred, other Entry) Entry {
 	numberDifference := int64(preferred.DirectoryNumber - other.DirectoryNumber)
 	switch {
@@ -77,7 +94,11 @@ func Merge(preferred, other Entry) Entry {
 		return preferred
 	case preferred.IsZero():
 		return other
-	case numberDifference < 0:
+	case other.IsUnnumbered() && preferred.IsOtherDirectory(other.GetLatest()):
+		return preferred
+	case other.IsUnnumbered() && !preferred.IsUnnumbered():
+		return mergeLowerNumber(preferred, other)
+	case preferred.IsUnnumbered() && !other.IsUnnumbered(), numberDifference < 0:
 		return mergeLowerNumber(other, preferred)
 	case numberDifference > 0:
 		return mergeLowerNumber(preferred, other)
@@ -91,8 +112,13 @@ func Merge(preferred, other Entry) Entry {
 		merged = other
 	}
 	merged.Previous = mergePrevious(preferred.Previous, other.Previous)
+	if preferred.GetLatest().OpeningID == other.GetLatest().OpeningID {
+		merged.Term = slices.MaxFunc([]wire.PartitionTerm{preferred.Term, other.Term}, compareTerms)
+	}
 	return merged
 }
+
+func compareTerms(a, b wire.PartitionTerm) int { return cmp.Compare(a.Term, b.Term) }
 
 // mergeLowerNumber ignores lower unless that names the same directory, which two agents may have numbered differently.
 func mergeLowerNumber(higher, lower Entry) Entry {

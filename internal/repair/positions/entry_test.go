@@ -36,10 +36,10 @@ func TestMergeKeepsTheLaterEntry(t *testing.T) {
 }
 
 func TestMergeOfForkedEntriesAcceptsNeitherDisk(t *testing.T) {
-	saved := Entry{DiskPosition: newPosition(1, 1, 0, 5)}
+	saved := Entry{DiskPosition: newPosition(1, 1, 0, 5), DirectoryNumber: 1}
 	for name, forked := range map[string]Entry{
-		"an old disk that has grown":          {DiskPosition: newPosition(1, 2, 3, 9)},
-		"another directory with equal number": {DiskPosition: newPosition(2, 2, 0, 9)},
+		"an old disk that has grown":          {DiskPosition: newPosition(1, 2, 3, 9), DirectoryNumber: 1},
+		"another directory with equal number": {DiskPosition: newPosition(2, 2, 0, 9), DirectoryNumber: 1},
 	} {
 		merged := Merge(saved, forked)
 		if Merge(forked, saved) != merged || Merge(saved, merged) != merged || Merge(forked, merged) != merged {
@@ -73,11 +73,20 @@ func (s *recordingSigner) Verify(statement, _, _ []byte) error {
 }
 
 func TestSignedTableKeepsItsFormatAndCoversItsStamp(t *testing.T) {
-	const stored = "010000840000000000000009027331000000000000000500000000000000060000000000000007000000080000000000000000" +
+	const body = "0000000000000009027331000000000000000500000000000000060000000000000007000000080000000000000000" +
 		"0000000201000000000000000100000000000000000000000000000003000000000000000100000000000000000000000000000004" +
-		"00000000000000000000000000000000000000000000000000000000000000000001ce000151"
+		"0000000000000000000000000000000000000000000000000000000000000000"
+	const signature = "0001ce000151"
+	const stored = "02000090" + body + "0000000c000000000000000d" + signature
 	entry := Entry{DiskPosition: newPosition(1, 2, 3, 4), DirectoryNumber: 5, Previous: wire.LogPosition{DirectoryID: 6, Generation: 7, Segment: 8}}
 	entry.HasUnreadableData = true
+	firstFormat, _ := hex.DecodeString("01000084" + body + signature)
+	bodyBytes, _ := hex.DecodeString(body)
+	firstSigner := &recordingSigner{append([]byte("disk positions, format 1, table 0 of 0: "), bodyBytes...)}
+	if actual, err := verifyTable(firstSigner, wire.PositionTable{Signed: firstFormat}); err != nil || actual.entries[0].Entry != entry {
+		t.Errorf("decoded %+v from format 1 with error %v, expected %+v", actual, err, entry)
+	}
+	entry.Term = wire.PartitionTerm{Partition: 12, Term: 13}
 	expected, signer := table{epoch: 9, entries: []serverEntry{{"s1", entry}}}, &recordingSigner{}
 	signed := signTable(signer, wire.TableStamp{WriterID: 10, Sequence: 11}, expected)
 	if actual := hex.EncodeToString(signed.Signed); actual != stored {
@@ -100,6 +109,19 @@ func TestMergeOfOneDirectoryKeepsTheLaterPositionWhateverItsNumber(t *testing.T)
 	for _, merged := range []Entry{Merge(earlier, later), Merge(later, earlier)} {
 		if merged != expected {
 			t.Errorf("the merged entry is %+v, expected %+v", merged, expected)
+		}
+	}
+}
+
+// s1disk-2
+func TestUnnumberedEntryNeitherForksNorOutranksAnotherDirectory(t *testing.T) {
+	first, second := Entry{DiskPosition: newPosition(1, 1, 0, 5)}, Entry{DiskPosition: newPosition(2, 2, 0, 5)}
+	if merged := Merge(first, second); merged != first {
+		t.Errorf("the merge of two unnumbered entries is %+v, expected %+v", merged, first)
+	}
+	for _, second.DirectoryNumber = range []uint64{1, math.MaxUint64} {
+		if Merge(first, second) != second || Merge(second, first) != second {
+			t.Errorf("an unnumbered entry has changed one with number %d", second.DirectoryNumber)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package positions
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 
 	// roundTimeout is how long a round waits for a server that was not already silent. It is below a catch-up's wait.
 	roundTimeout = 2 * time.Second
+	// UnreadableTableTimeout is how long a server that cannot read its table may delay the check of a disk. A liar can pretend that.
+	UnreadableTableTimeout = 30 * time.Second
 	// minRoundInterval bounds the requests that servers can cause by pretending to restart.
 	minRoundInterval = 100 * time.Millisecond
 )
@@ -49,6 +52,8 @@ type peer struct {
 	// storedSequence is that of the agent's latest table which the server's table includes, or 0.
 	storedSequence uint64
 	isExchanging   bool
+	// unreadableUntil, unless 0, means that the server has not read its table, and is when the agent stops waiting for it.
+	unreadableUntil time.Duration
 }
 
 // NewExchanger returns an Exchanger that stores no table until Run.
@@ -99,10 +104,10 @@ func (e *Exchanger) publishTable(server cluster.Server, mayRetry bool) {
 	p.isExchanging = true
 	e.caller.Send(server, request, func(reply *wire.Reply, err error) {
 		p.isExchanging = false
+		e.handleResult(server, reply, err)
 		if err != nil {
 			return
 		}
-		e.handleReply(server, reply)
 		switch sent := request.Positions.Table.Stamp; {
 		case sent.Sequence == 0:
 		case reply.Positions.Stamp == sent:
@@ -136,6 +141,23 @@ func (e *Exchanger) newRequest(server cluster.Server) *wire.Request {
 	return &wire.Request{Kind: wire.KindExchangePositions, Map: e.env.Store().Map().ID(), Positions: &wire.PositionsRequest{Known: known}}
 }
 
+func (e *Exchanger) handleResult(server cluster.Server, reply *wire.Reply, err error) {
+	switch p := e.getPeer(server.ID); {
+	case err == nil:
+		p.unreadableUntil = 0
+		e.handleReply(server, reply)
+	case errors.Is(err, remote.ErrStorageFailed) && p.unreadableUntil == 0:
+		p.unreadableUntil = e.env.Now() + UnreadableTableTimeout
+	}
+}
+
+// HasUnreadableTable reports whether a server has failed to read its table, for less than UnreadableTableTimeout.
+func (e *Exchanger) HasUnreadableTable() bool {
+	return slices.ContainsFunc(remote.GetServers(e.env.Store().Map()), func(server cluster.Server) bool {
+		return e.env.Now() < e.getPeer(server.ID).unreadableUntil
+	})
+}
+
 // handleReply merges the table that server has returned, if any. A liar can only withhold one or replay an earlier one, which lowers no entry.
 func (e *Exchanger) handleReply(server cluster.Server, reply *wire.Reply) {
 	p, stamp := e.getPeer(server.ID), reply.Positions.Stamp
@@ -149,7 +171,7 @@ func (e *Exchanger) handleReply(server cluster.Server, reply *wire.Reply) {
 		return
 	}
 	for _, entry := range received.entries {
-		e.store.SetEntry(entry.serverID, Merge(e.store.GetEntry(entry.serverID), entry.Entry))
+		e.mergeEntry(entry.serverID, entry.Entry)
 	}
 	if received.epoch > e.env.Store().Map().Epoch {
 		return // The agent's own table may omit some of its servers.
@@ -160,6 +182,16 @@ func (e *Exchanger) handleReply(server cluster.Server, reply *wire.Reply) {
 		e.merged = slices.Insert(e.merged, 0, stamp)
 		e.merged = e.merged[:min(len(e.merged), wire.MaxKnownTableCount/2)]
 	}
+}
+
+// mergeEntry first numbers an entry of release 0.6.0 whose directory is known to be later than that of received.
+func (e *Exchanger) mergeEntry(serverID string, received Entry) {
+	own := e.store.GetEntry(serverID)
+	isReplaced := own.IsOtherDirectory(received.GetLatest()) && e.store.ListsAsReplaced(serverID, received.GetLatest().Current.DirectoryID)
+	if own.IsUnnumbered() && isReplaced {
+		own.DirectoryNumber = incrementNumber(received.DirectoryNumber)
+	}
+	e.store.SetEntry(serverID, Merge(own, received))
 }
 
 // MergeAfterRestart blocks until a round that begins after the call has merged the tables of all servers that answer.
@@ -185,9 +217,7 @@ func (e *Exchanger) runRound() {
 		// A table is merged even if it arrives after the round.
 		Send: func(index int, request *wire.Request, done func(*wire.Reply, error)) {
 			e.caller.Send(servers[index], request, func(reply *wire.Reply, err error) {
-				if err == nil {
-					e.handleReply(servers[index], reply)
-				}
+				e.handleResult(servers[index], reply, err)
 				done(reply, err)
 			})
 		},

@@ -12,10 +12,12 @@ import (
 // This file defines wire.PositionTable.Signed, which servers store. Integers are big-endian.
 //
 //	signed table: format version(1) length(3) body length(2) certificate length(2) signature
-//	body:         epoch(8) {length(1) server ID directory number(8) previous(24) disk position, unreadable disk position}...
+//	body:         epoch(8) {length(1) server ID directory number(8) previous(24) disk position, unreadable disk position,
+//	              partition(4) term(8)}...
 //	disk position: opening ID(8), and unless that is 0: has unreadable data(1) at opening(24) current(24) before repair(24)
 
-const tableFormatVersion = 1
+// Format 1 has no partition and no term.
+const tableFormatVersion = 2
 
 var errMalformedTable = errors.New("the table of disk positions is malformed")
 
@@ -37,8 +39,8 @@ type serverEntry struct {
 	Entry
 }
 
-func formatStatement(stamp wire.TableStamp, body []byte) []byte {
-	return fmt.Appendf(nil, "disk positions, format %d, table %d of %d: %s", tableFormatVersion, stamp.Sequence, stamp.WriterID, body)
+func formatStatement(formatVersion uint8, stamp wire.TableStamp, body []byte) []byte {
+	return fmt.Appendf(nil, "disk positions, format %d, table %d of %d: %s", formatVersion, stamp.Sequence, stamp.WriterID, body)
 }
 
 func signTable(signer Signer, stamp wire.TableStamp, t table) wire.PositionTable {
@@ -50,8 +52,10 @@ func signTable(signer Signer, stamp wire.TableStamp, t table) wire.PositionTable
 		addLogPosition(&body, entry.Previous)
 		addDiskPosition(&body, entry.DiskPosition)
 		addDiskPosition(&body, entry.Unreadable)
+		body.AddUint32(entry.Term.Partition)
+		body.AddUint64(entry.Term.Term)
 	}
-	certificate, signature := signer.Sign(formatStatement(stamp, body.BytesOrPanic()))
+	certificate, signature := signer.Sign(formatStatement(tableFormatVersion, stamp, body.BytesOrPanic()))
 	signed.AddUint8(tableFormatVersion)
 	signed.AddUint24LengthPrefixed(addBytes(body.BytesOrPanic()))
 	signed.AddUint16LengthPrefixed(addBytes(certificate))
@@ -89,11 +93,12 @@ func verifyTable(signer Signer, stored wire.PositionTable) (table, error) {
 	input := cryptobyte.String(stored.Signed)
 	var formatVersion uint8
 	var body, certificate, signature cryptobyte.String
-	hasBody := input.ReadUint8(&formatVersion) && formatVersion == tableFormatVersion && input.ReadUint24LengthPrefixed(&body)
+	isKnownFormat := input.ReadUint8(&formatVersion) && formatVersion >= 1 && formatVersion <= tableFormatVersion
+	hasBody := isKnownFormat && input.ReadUint24LengthPrefixed(&body)
 	if !hasBody || !input.ReadUint16LengthPrefixed(&certificate) || !input.ReadUint16LengthPrefixed(&signature) {
 		return table{}, errMalformedTable
 	}
-	if err := signer.Verify(formatStatement(stored.Stamp, body), certificate, signature); err != nil {
+	if err := signer.Verify(formatStatement(formatVersion, stored.Stamp, body), certificate, signature); err != nil {
 		return table{}, err
 	}
 	var t table
@@ -105,6 +110,9 @@ func verifyTable(signer Signer, stored wire.PositionTable) (table, error) {
 		var entry Entry
 		hasHeader := body.ReadUint8LengthPrefixed(&serverID) && body.ReadUint64(&entry.DirectoryNumber) && readLogPosition(&body, &entry.Previous)
 		if !hasHeader || !readDiskPosition(&body, &entry.DiskPosition) || !readDiskPosition(&body, &entry.Unreadable) {
+			return table{}, errMalformedTable
+		}
+		if formatVersion > 1 && (!body.ReadUint32(&entry.Term.Partition) || !body.ReadUint64(&entry.Term.Term)) {
 			return table{}, errMalformedTable
 		}
 		t.entries = append(t.entries, serverEntry{string(serverID), entry})

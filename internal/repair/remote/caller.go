@@ -36,6 +36,8 @@ func GetTransferTimeout(valueBytes int) time.Duration {
 
 var (
 	errUnresponsive = errors.New("too many requests are unanswered")
+	// ErrStorageFailed is a reply with wire.StatusStorageError.
+	ErrStorageFailed = fmt.Errorf("status is %q", wire.StatusStorageError)
 )
 
 // Caller sends requests to servers and tracks which of them respond. Its methods run in tasks of its Environment.
@@ -151,6 +153,9 @@ func (c *Caller) Send(server cluster.Server, request *wire.Request, done func(*w
 }
 
 func validateReply(request *wire.Request, reply *wire.Reply) error {
+	if reply.Status == wire.StatusStorageError {
+		return ErrStorageFailed
+	}
 	if reply.Status != wire.StatusOK {
 		return fmt.Errorf("status is %q", reply.Status)
 	}
@@ -159,7 +164,7 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 		if reply.Kind != request.Kind || reply.Control == nil {
 			return fmt.Errorf("reply has kind %s or no body", reply.Kind)
 		}
-	case wire.KindReportTerms, wire.KindAdvance, wire.KindSetFloor, wire.KindReinstate:
+	case wire.KindReportTerms, wire.KindAdvance, wire.KindSetFloor, wire.KindReinstate, wire.KindReportOpeningTerms:
 		return validateTermsReply(request, reply)
 	}
 	if request.Kind == wire.KindExchangePositions && reply.Positions == nil {

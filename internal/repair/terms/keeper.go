@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -77,6 +78,20 @@ func (k *Keeper) PollServer(serverID string) {
 		s.isPollDue = true
 		k.hasWork.Notify()
 	}
+}
+
+// FindFlooredTerm returns the term of the first partition in which the server has reported a floor under bootID, or zero.
+func (k *Keeper) FindFlooredTerm(serverID string, bootID uint64) wire.PartitionTerm {
+	index, isMember := k.clusterMap.FindServer(serverID)
+	if !isMember || k.servers[index].bootID != bootID {
+		return wire.PartitionTerm{}
+	}
+	for _, m := range k.servers[index].members {
+		if m.reportedBy != 0 && m.report.State == wire.TermFloored {
+			return wire.PartitionTerm{Partition: m.partition.index, Term: m.report.Term}
+		}
+	}
+	return wire.PartitionTerm{}
 }
 
 func (k *Keeper) isCurrent() bool { return k.env.Err() == nil && k.env.Store().Map() == k.clusterMap }

@@ -1,0 +1,175 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/agent"
+)
+
+// In these scripts an agent without positions stands for one of release 0.6.0, which shares none.
+
+// releasedPositions are the entries of a file of release 0.6.0.
+type releasedPositions struct {
+	positionTable
+	earlier positionTable // the directories that the file lists as replaced
+}
+
+func (p releasedPositions) ListsAsReplaced(serverID string, directoryID uint64) bool {
+	return !p.earlier[serverID].IsZero() && p.earlier[serverID].Current.DirectoryID == directoryID
+}
+
+// pollAsReleasedAgent returns the file that an agent of release 0.6.0 has now, if it had earlier before.
+func (s *script) pollAsReleasedAgent(earlier positionTable) releasedPositions {
+	file := releasedPositions{positionTable{}, positionTable{}}
+	for _, server := range s.servers[:10] {
+		entry := file.positionTable[server.ID]
+		entry.DiskPosition = server.fetchPosition()
+		file.positionTable[server.ID] = entry
+		if earlier[server.ID].IsOtherDirectory(entry.DiskPosition) {
+			file.earlier[server.ID] = earlier[server.ID]
+		}
+	}
+	return file
+}
+
+// refillWithoutPositions replaces the disks of servers two at a time, and returns a later write.
+func (s *script) refillWithoutPositions(latest wire.Version, servers []*server) wire.Version {
+	refiller := s.startDefaultAgent()
+	defer refiller.stop()
+	for pair := range slices.Chunk(servers, 2) {
+		wipeDisks(pair...)
+		s.requireRecovery(latest)
+	}
+	return s.writeToAll()
+}
+
+// s1disk-2
+func TestStaleReleasedFileLeavesCurrentDisksInService(t *testing.T) {
+	for _, hasCurrentAgent := range []bool{false, true} {
+		t.Run(fmt.Sprint("an agent with a current file runs too: ", hasCurrentAgent), func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			first := s.writeToAll()
+			stale := s.pollAsReleasedAgent(nil)
+			latest := s.refillWithoutPositions(first, s.servers[:8])
+			if hasCurrentAgent {
+				current := agent.Options{Positions: s.pollAsReleasedAgent(stale.positionTable)}
+				watcher := s.startAgent(current)
+				s.runFor(publicationTime)
+				watcher.stop()
+				s.restartAllServers()
+				s.startAgent(current)
+			} else {
+				s.restartAllServers()
+			}
+			s.startAgent(agent.Options{Positions: stale})
+			s.requireRecovery(latest)
+		})
+	}
+}
+
+// What remains of s1disk-2: the terms that would prove the disks current have been raised since the restart.
+func TestStaleReleasedFileLeavesDisksInServiceThatAnotherAgentIsCatchingUp(t *testing.T) {
+	knownbug.ExpectFailure(t, "s1disk-2", "timeout until all servers are active", func(t *testing.T) {
+		s := newDefaultSizeScript(t)
+		first := s.writeToAll()
+		stale := s.pollAsReleasedAgent(nil)
+		latest := s.refillWithoutPositions(first, s.servers[:8])
+		s.restartAllServers()
+		s.startDefaultAgent()
+		s.waitUntil("a server has a floor", func() bool { return s.servers[0].hasFloor(0) })
+		s.startAgent(agent.Options{Positions: stale})
+		s.requireRecovery(latest)
+	})
+}
+
+func TestReleasedFileShowsOldVolumes(t *testing.T) {
+	for _, listsVolumes := range []bool{false, true} {
+		t.Run(fmt.Sprint("the file lists them as replaced: ", listsVolumes), func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			first, returned := s.writeToAll(), s.servers[2:10]
+			var earlier positionTable
+			if listsVolumes { // Then even equal terms prove nothing.
+				earlier = s.pollAsReleasedAgent(nil).positionTable
+				returned = s.servers[:10]
+			}
+			takeSnapshots(returned...)
+			s.refillWithoutPositions(first, returned)
+			file := s.pollAsReleasedAgent(earlier)
+			mountVolumes(returned...)
+			s.startAgent(agent.Options{Positions: file})
+			s.requireNever("a returned volume answers clients", s.isServing(returned...))
+		})
+	}
+}
+
+// The first agent has been upgraded, and the second goes on with release 0.6.0 for a while.
+func TestReleasedFileOutranksATableWithADirectoryThatItListsAsReplaced(t *testing.T) {
+	s, upgraded := newDefaultSizeScript(t), positionTable{}
+	watcher, first, returned := s.startAgent(agent.Options{Positions: upgraded}), s.writeToAll(), s.servers[2:10]
+	s.runFor(publicationTime)
+	watcher.stop()
+	takeSnapshots(returned...)
+	s.refillWithoutPositions(first, returned)
+	file := s.pollAsReleasedAgent(upgraded)
+	mountVolumes(returned...)
+	s.startAgent(agent.Options{Positions: file})
+	s.requireNever("a returned volume answers clients", s.isServing(returned...))
+}
+
+// unpolled-refill
+func TestRefilledDisksThatNoAgentWithPositionsHasPolledAreCurrent(t *testing.T) {
+	for _, restartsRefiller := range []bool{false, true} {
+		t.Run(fmt.Sprint("the other agent raises the terms first: ", restartsRefiller), func(t *testing.T) {
+			s, options := newDefaultSizeScript(t), newAgentOptions()
+			absent, first := s.startAgent(options), s.writeToAll()
+			s.runFor(publicationTime)
+			absent.stop()
+			latest := s.refillWithoutPositions(first, s.servers[:8])
+			s.restartAllServers()
+			if restartsRefiller {
+				refiller := s.startDefaultAgent()
+				s.waitUntil("a server has a floor", func() bool { return s.servers[0].hasFloor(0) })
+				refiller.stop()
+			}
+			s.startAgent(options)
+			s.requireRecovery(latest)
+		})
+	}
+}
+
+// No entry names the volumes, and another agent raises their terms above those of their replacements.
+func TestUnseenVolumesWithRaisedTermsAreOld(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("they restart again: ", restartsAgain), func(t *testing.T) {
+			s, options := newDefaultSizeScript(t), newAgentOptions()
+			first, returned := s.writeToAll(), s.servers[2:10]
+			takeSnapshots(returned...)
+			s.refillWithoutPositions(first, returned)
+			watcher := s.startAgent(options)
+			s.runFor(publicationTime)
+			watcher.stop()
+			mountVolumes(returned...)
+			for _, server := range returned {
+				server.raiseTerm(1000)
+			}
+			if restartsAgain {
+				s.restartAllServers()
+			}
+			s.startAgent(options)
+			s.requireNever("a returned volume answers clients", s.isServing(returned...))
+		})
+	}
+}
+
+func (s *server) fetchPosition() wire.DiskPosition {
+	return s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position
+}
+
+func (s *server) raiseTerm(term uint64) {
+	s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindAdvance, Advance: &wire.AdvanceRequest{Terms: []wire.PartitionTerm{{Term: term}}}})
+}

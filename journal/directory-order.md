@@ -1,0 +1,33 @@
+# Ordering a directory that no entry names
+
+## The problem
+
+[Shared positions](shared-positions.md) took every unknown directory for an old one. It can also be the later one: an agent of cde44df9, `recover`, or an agent that crashed
+just afterwards has refilled it, and its server has restarted before a poll. Six such directories in a group needed `recover`, where cde44df9 had no outage.
+
+## The rules
+
+| The agent's entry | Rule | Why it is sound |
+|---|---|---|
+| Has a term, saved while its opening had a floor | An unknown directory is later if it was opened with a higher term, and has been activated since its last change. | A floor is above every term that existed at its server's start. So an earlier directory gets a higher term only by running again, and `BeforeRepair` shows a run that has not ended in an activation. |
+| Is from a file of cde44df9, which has no numbers and no terms | The directory is marked, but may be [reinstated](reinstated-directories.md), unless the file lists it as replaced. | If the directory is an earlier volume, its replacement's floor has left a higher term on a member. |
+| Is from such a file, and meets another entry | It never forks. It yields to a numbered directory, unless the file lists that as replaced. | That list is the only order that the file has. The agent keeps it, so a downgrade and a second upgrade lose nothing. |
+
+The entry has the term, and not the floor: a copy of the same opening may have been advanced beyond that floor.
+The server reports the term of its opening, because another agent may have raised the current one.
+
+With an entry of cde44df9, copies of unlisted earlier directories are reinstated if all members have equal terms. That needs every member restored from one moment, or lying, or absent during every floor since.
+The twin is a file that has missed those replacements, with equal inputs. cde44df9 served both, and the case ends with the agent's first poll.
+
+## Options that were rejected
+
+| Option | Why not |
+|---|---|
+| Number an old entry by its count of replaced directories | Agents that have missed different replacements count differently, so an earlier directory can outrank or fork the current one. |
+| Accept every unknown directory beside an old entry, as cde44df9 did | It serves returned volumes, which their terms expose. |
+| A directory reports that no agent has recorded it yet | It would still report that after it has been replaced. |
+| Let every unknown directory be reinstated | A copy of a reinstated volume is unknown too (`TestCopiesOfReinstatedVolumesAreOld`). |
+
+## Cost
+
+One request, ReportOpeningTerms, for each start of an unknown directory. Signed tables have format 2, with 12 more bytes for each server; format 1 is still read. Clients send nothing more.
