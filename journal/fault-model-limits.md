@@ -28,6 +28,13 @@ Seven cases pass. [The manual](../docs/guarantees.md#limits-of-the-fault-model) 
 - **Same inputs.** The client has the same files and clock readings, and the q servers run the same program on the same state.
 - **Refusing both** stops a client that reaches a write quorum of correct servers. The threshold cannot exceed q, because n-q members may be silent.
   A map that expires would refuse both, and would also stop the whole exchange whenever the administrator's key is not used in time.
+- **A second reader's objection** was that a client could always require an agent's word, since a refusal is better than a forgery. That rule fails on both counts:
+  - It breaks F5, which promises service while q correct members are reachable and an agent *runs*. The twin then has an agent that only the client cannot reach.
+    Servers could relay the client's nonce to the agent and its signature back, which keeps F5. That was not built.
+  - In neither form does it end the case. The client knows only the agents of its own files and revocation list, and an agent can be retired and stolen like a server.
+    An agent that was off during the change is also deceived by the same q servers, and then vouches honestly.
+    The thief would need nine hosts instead of eight, and every rebooted workstation would refuse all reads while the agents are down.
+- **In general,** a client that hears only from hosts that it trusted before it went offline cannot learn that all of them were retired since. Only a map that expires bounds that, by a clock that F4 allows to be wrong.
 - **Test:** `TestRetiredWriteQuorumConfirmsNoMap`.
 
 ## simulator-22: a write succeeds after a recovery that gave it up

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -35,6 +36,7 @@ type segmentSink struct {
 	runID        string
 	wrapFile     func(*os.File) File
 	reportDamage func(path string)
+	logger       *slog.Logger
 
 	segmentCount int
 	current      *segment // nil after a failure
@@ -54,23 +56,28 @@ func openSegmentSink(options Options, runID string, reportDamage func(path strin
 	if err := atomicfile.CreateDirectory(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	files, err := os.ReadDir(options.Directory)
-	if err != nil {
+	s := &segmentSink{directory: options.Directory, runID: runID, wrapFile: options.WrapFile, reportDamage: reportDamage, logger: options.Logger}
+	// A crash has left such a file, or another gateway shares the directory. That one then starts its next segment.
+	if err := s.publishOpenSegments(""); err != nil {
 		return nil, err
 	}
-	for _, file := range files {
-		// A crash has left this file, or another gateway shares the directory. That one then starts its next segment.
-		if strings.HasSuffix(file.Name(), closedSuffix+openSuffix) {
-			if err := publishSegment(filepath.Join(options.Directory, file.Name())); err != nil {
-				options.Logger.Warn("cannot close an audit segment of an earlier run", "error", err)
-			}
-		}
-	}
-	s := &segmentSink{directory: options.Directory, runID: runID, wrapFile: options.WrapFile, reportDamage: reportDamage}
 	if err := s.createSegment(); err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// publishOpenSegments closes the segments whose names contain namePart. It fails only if the directory is unreadable.
+func (s *segmentSink) publishOpenSegments(namePart string) error {
+	files, err := os.ReadDir(s.directory)
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), closedSuffix+openSuffix) && strings.Contains(file.Name(), namePart) {
+			if err := publishSegment(filepath.Join(s.directory, file.Name())); err != nil {
+				s.logger.Warn("cannot close an earlier audit segment", "error", err)
+			}
+		}
+	}
+	return err
 }
 
 func (*segmentSink) maxLineCount() int { return maxSegmentBatchLength }
@@ -107,8 +114,9 @@ func (s *segmentSink) prepareSegment() error {
 		if !isIntact && current.size > 0 && !current.isAt(getClosedPath(current.path)) {
 			s.reportDamage(current.path)
 		}
-		_ = s.close() // The entries are durable under either name, and the next start tries again.
+		_ = s.close() // The entries are durable under either name.
 	}
+	_ = s.publishOpenSegments(s.runID) // The directory may have been missing when one was closed.
 	return s.createSegment()
 }
 

@@ -139,3 +139,15 @@ func TestLogFailsWhileItsDirectoryIsMissing(t *testing.T) {
 	requireNoError(t, os.Mkdir(directory, 0o700))
 	requireNoError(t, errors.Join(log.CheckHealth(t.Context()), log.Append(t.Context(), readEntry)))
 }
+
+// 0.6 listed-27
+func TestSegmentIsClosedAfterItsDirectoryReturns(t *testing.T) {
+	directory := t.TempDir() + "/audit"
+	log := openTestLog(t, Options{Directory: directory})
+	requireNoError(t, errors.Join(log.Append(t.Context(), readEntry), os.Rename(directory, directory+"-moved")))
+	if log.CheckHealth(t.Context()) == nil {
+		t.Fatal("the log is healthy without a directory")
+	}
+	requireNoError(t, errors.Join(os.Rename(directory+"-moved", directory), log.CheckHealth(t.Context()), log.Close()))
+	requireEveryEntry(t, concatenateFiles(t, directory, closedSuffix), log)
+}
