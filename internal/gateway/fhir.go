@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/fhirimport"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/fhirapi"
@@ -56,15 +57,15 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhirapi.List) ([]byte, error)) {
 	memory := c.memory.NewReservation()
 	defer memory.Release()
-	list, failure := h.renderList(c, name, false, memory, render)
+	list, failure := h.renderList(c, name, patientStatus{}, memory, render)
 	// A Patient is written after the rest of its chart, and removed before it. So a list
 	// is truly empty only if it has the same version before and after a read of the Patient.
 	for isProven := list.provesPatient; failure == nil && !isProven; {
 		memory.Release()
 		previousVersion := list.version
-		var isImported bool
-		if isImported, failure = h.checkPatient(c, name); failure == nil {
-			list, failure = h.renderList(c, name, isImported, memory, render)
+		var patient patientStatus
+		if patient, failure = h.checkPatient(c, name, true); failure == nil {
+			list, failure = h.renderList(c, name, patient, memory, render)
 		}
 		isProven = list.provesPatient || list.version == previousVersion
 	}
@@ -84,9 +85,9 @@ type renderedList struct {
 	provesPatient bool
 }
 
-// renderList leaves the memory for the body, and more, in parsingMemory. isImported is a result of checkPatient.
+// renderList leaves the memory for the body, and more, in parsingMemory. patient is a result of checkPatient.
 func (h *handler) renderList(
-	c *call, name fhirapi.ListName, isImported bool,
+	c *call, name fhirapi.ListName, patient patientStatus,
 	parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
 ) (renderedList, *problem) {
 	memory := c.newOperationMemory(estimateRead)
@@ -95,9 +96,9 @@ func (h *handler) renderList(
 	if failure != nil && failure.Code != problemNotFound.Code {
 		return renderedList{}, failure
 	}
-	if failure != nil && isImported {
+	if err := patient.checkList(name, failure == nil, record.Value); err != nil {
 		if !c.allowsIncomplete() {
-			return renderedList{}, convertError(newMissingListError(name))
+			return renderedList{}, convertError(err)
 		}
 		record.isIncomplete = true
 	}
@@ -119,20 +120,48 @@ func (h *handler) renderList(
 	return renderedList{body, record.Version, list.ProvesPatient()}, convertError(err)
 }
 
+// patientStatus is what a chart's Patient says about one of its lists.
+type patientStatus struct {
+	isImported bool // the Patient names the list, which is then no answer unless it exists
+	// sourcesWithoutType is the result of fhirimport.ListSourcesWithoutType.
+	sourcesWithoutType []string
+}
+
+// checkList returns an error that matches fhirapi.ErrIncompleteList if the list with value is no answer.
+func (p patientStatus) checkList(name fhirapi.ListName, exists bool, value []byte) error {
+	switch {
+	case p.isImported && !exists:
+		return newMissingListError(name)
+	case len(p.sourcesWithoutType) > 0 && !chart.HasEntries(value):
+		return fmt.Errorf("%w: no source of this patient has exported its %s resources; import a complete export of "+
+			"that type, or, if the source has none, run maskstore import --source %s --empty-type %[2]s",
+			fhirapi.ErrIncompleteList, name.Type, p.sourcesWithoutType[0])
+	}
+	return nil
+}
+
 // checkPatient returns problemUnknownPatient unless the chart of name has a Patient resource. It discloses nothing
 // else of that resource, so it needs only the right to read the list, whose emptiness would otherwise have two meanings.
-// isImported means that the Patient names the list, which is then no answer unless it exists.
-func (h *handler) checkPatient(c *call, name fhirapi.ListName) (isImported bool, failure *problem) {
+// It sets sourcesWithoutType only if readsSources.
+func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool) (status patientStatus, failure *problem) {
 	key := name.PatientList().Key()
 	entry := h.newAuditEntry(c, operationExists, key)
 	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
 	memory := c.newOperationMemory(estimateRead)
 	defer memory.reservation.Release()
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
-		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, func(records.Metadata) bool { return true })
-		isImported = chart.HasListType(metadata.ListTypes, name.Type)
+		needsValue := func(records.Metadata) bool { return true }
+		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
+		status.isImported = chart.HasListType(metadata.ListTypes, name.Type)
+		hasPatient := metadata.Exists && chart.HasEntries(value)
 		switch {
-		case err != nil || metadata.Exists && chart.HasEntries(value):
+		case err != nil || (hasPatient && !readsSources):
+			return err
+		case hasPatient:
+			status.sourcesWithoutType, err = fhirimport.ListSourcesWithoutType(value, name.Type, func(key string) ([]byte, error) {
+				_, state, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
+				return state, err
+			})
 			return err
 		case metadata.IsIncomplete: // only the entry of a Patient is written after the rest of its chart
 			return fmt.Errorf("%w: %s has no Patient, so the chart may lack other resources too", fhirapi.ErrIncompleteList, key)
@@ -141,9 +170,9 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName) (isImported bool,
 	}
 	failure = convertError(h.runOperation(c, operationExists, name.Key(), memory, 0, callStore))
 	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, failure)) != nil {
-		return false, newAuditProblem()
+		return patientStatus{}, newAuditProblem()
 	}
-	return isImported, failure
+	return status, failure
 }
 
 func newMissingListError(name fhirapi.ListName) error {
@@ -203,9 +232,9 @@ func (c *call) parseFHIRWrite(request fhirapi.Request, body []byte) (fhirapi.Wri
 func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreation bool) (result fhirapi.Result, failure *problem) {
 	name := change.ListName()
 	var patientFailure *problem // It matters only if the list is empty.
-	var isImported bool
+	var patient patientStatus
 	if isCreation {
-		isImported, patientFailure = h.checkPatient(c, name)
+		patient, patientFailure = h.checkPatient(c, name, false)
 	}
 	update := func(current records.Record) (envelope.Plaintext, error) {
 		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), IsIncomplete: current.IsIncomplete(), HasTag: current.HasTag}
@@ -216,7 +245,7 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 		if patientFailure != nil && !list.ProvesPatient() {
 			return envelope.Plaintext{}, patientFailure
 		}
-		if isImported && !record.Exists && !record.IsIncomplete { // the new list would read as complete
+		if patient.isImported && !record.Exists && !record.IsIncomplete { // the new list would read as complete
 			return envelope.Plaintext{}, newMissingListError(name)
 		}
 		var value []byte

@@ -24,7 +24,7 @@ func TestBlindWriteHidesADeletionOnlyInAClusterOfTheFirstRelease(t *testing.T) {
 			if r.name == "0.1.0" {
 				expected = "conflict (unknown-history): " + key
 			}
-			output, err := f.newCommand("import", "--source", patient, "--shared-patient-ids", path).CombinedOutput()
+			output, err := f.newCommand("import", "--source", patient, "--shared-patient-ids", "--allow-gap", path).CombinedOutput()
 			if !bytes.Contains(output, []byte(expected)) {
 				t.Errorf("import printed %q, error %v; expected %q", output, err, expected)
 			}

@@ -26,7 +26,7 @@ func (c editedCluster) importCondition(conditionID, chartID string) {
 		return path
 	}
 	allergy := `{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
-	c.cli.run(nil, "import", "--source", "north", writeFile("north.ndjson", allergy))
+	c.cli.run(nil, "import", "--source", "north", "--allow-gap", writeFile("north.ndjson", allergy))
 	condition := `{"resourceType":"Condition","id":"` + conditionID + `","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`
 	patient := `{"resourceType":"Patient","id":"7","name":[{"family":"Birch"}],"birthDate":"1971-04-12"}`
 	imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap",

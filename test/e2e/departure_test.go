@@ -24,7 +24,7 @@ func TestHistoryOfAChartWithholdsAPatientWhoHasLeftIt(t *testing.T) {
 			}
 			const ownKey, formerKey = "Patient/3/AllergyIntolerance", "Patient/3/Condition"
 			ownExport := `{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
-			c.cli.requireExit(0, "import", "--source", "north", writeFile("north.ndjson", ownExport))
+			c.cli.requireExit(0, "import", "--source", "north", "--allow-gap", writeFile("north.ndjson", ownExport))
 			f.readWholeHistory(ownKey)
 			f.putArchivedValue(ownKey, "edited")
 			importCondition := func(id, chartID string) {

@@ -42,7 +42,11 @@ func TestMissingImportedListIsNoEmptyResult(t *testing.T) {
 	}
 	exportPath := filepath.Join(t.TempDir(), "export.ndjson")
 	requireNoError(t, os.WriteFile(exportPath, []byte(patient+"\n"+allergy+"\n"), 0o600))
-	admin.requireExit(0, "import", "--source", "north", exportPath)
+	admin.requireExit(0, "import", "--source", "north", "--complete", exportPath)
+	// 0.6 user-16
+	requireSearch("Condition", http.StatusConflict, "--empty-type Condition")
+	requireResponse(http.MethodGet, "Condition?patient=7", "", true, http.StatusOK, `"severity":"warning"`)
+	admin.requireExit(0, "import", "--source", "north", "--empty-type", "Condition")
 	requireSearch("AllergyIntolerance", http.StatusOK, "latex")
 
 	patientList := `{"resourceType":"Bundle","entry":[{"resource":` + patient + `}]}`

@@ -13,7 +13,7 @@ func TestUnfinishedRestoreStopsImportsButNoBackup(t *testing.T) {
 	r := c.NewCommandRunner()
 	client := r.UseConfig(c.Processes.ClientConfigPath())
 	r.WriteFile("export.ndjson", formatAllergy("a", 0, "latex"))
-	const importLine = "import --source north --exported-at 2026-01-01T00:00:00Z export.ndjson"
+	const importLine = "import --source north --allow-gap --exported-at 2026-01-01T00:00:00Z export.ndjson"
 	r.CheckCommand(importLine, 0, "stored 1")
 	r.CheckCommand("export first", 0, "exported 1")
 	r.CheckCommand("abandon", 0, "no command is unfinished")

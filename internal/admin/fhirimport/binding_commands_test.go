@@ -15,7 +15,7 @@ func TestCommandsConfirmMoveAndUnbindAPatient(t *testing.T) {
 		r.WriteFile(fmt.Sprint("map", chart), "source_id,patient_id", fmt.Sprint("7,", chart))
 	}
 	const importSouth = "import --source south --complete --exported-at 2026-01-01T00:00:00Z south --patient-map "
-	r.CheckCommand("import --source north north", 0, "stored 2")
+	r.CheckCommand("import --source north --complete north", 0, "stored 2")
 	r.CheckCommand(importSouth+"map0", 6, "conflict (identity): Patient/0/Patient Patient/7: the chart has or had a person")
 	r.CheckCommand(importSouth+"map1", 0, "entries: 2 added")
 	c.CheckLists("penicillin", "latex")

@@ -27,12 +27,12 @@ func TestImportCommand(t *testing.T) {
 	r.CheckCommand("import --source north --deleted first", 1, "expected a Bundle of DELETE requests")
 	r.CheckCommand("import --source north --rate -1 first", 2, "--rate is -1")
 	c.CheckLists("", "")
-	r.CheckCommand("import --source North --exported-at 2026-01-02T00:00:00Z first", 0, "stored 2, skipped 0")
+	r.CheckCommand("import --source North --complete --exported-at 2026-01-02T00:00:00Z first", 0, "stored 2, skipped 0")
 
 	r.WriteFile("south", formatAllergy("a", 1, "penicillin"))
 	r.WriteFile("south.csv", "source_id,patient_id", "1,0")
 	r.CheckCommand("import --source south south", 1, "--patient-map or --shared-patient-ids")
-	r.CheckCommand("import --source south --patient-map south.csv south", 0, "1 added")
+	r.CheckCommand("import --source south --patient-map south.csv --complete south", 0, "1 added")
 	c.CheckLists("peanut penicillin", "latex soy")
 
 	r.WriteFile("second", formatAllergy("a", 2, "peanut"), formatAllergy("b", 1, "rubber"))
@@ -66,7 +66,7 @@ func TestSourcesAreKilledAndImportAgainBesideEdits(t *testing.T) {
 	var group sync.WaitGroup
 	for index, source := range []string{"east", "north", "south"} {
 		r.WriteFile(source, formatAllergies(source)...)
-		commandLine := fmt.Sprintf("import --source %s --shared-patient-ids --concurrency 8 %[1]s", source)
+		commandLine := fmt.Sprintf("import --source %s --shared-patient-ids --allow-gap --concurrency 8 %[1]s", source)
 		command := r.NewCommand(commandLine)
 		requireNoError(t, command.Start())
 		ctx, cancel := context.WithCancel(t.Context())
@@ -147,8 +147,8 @@ func TestUnreadableRecordGivesAMarkedBackup(t *testing.T) {
 	r.CheckCommand("export --omit-undecryptable accepted", 0, omission)
 	r.CheckCommand("restore --allow-incomplete accepted", 0, "stored 0, skipped 1")
 	r.WriteFile("allergies", formatAllergy("a", 0, "egg"), formatAllergy("b", 1, "soy"))
-	r.CheckCommand("import --source north allergies", 6, "conflict (unusable-record): "+formatKey(1)+": the secrets")
+	r.CheckCommand("import --source north --allow-gap allergies", 6, "conflict (unusable-record): "+formatKey(1)+": the secrets")
 	r.CheckCommand("restore --overwrite --prefix Patient/1/ backup", 0, "stored 1")
-	r.CheckCommand("import --source north allergies", 0, "stored 1")
+	r.CheckCommand("import --source north --allow-gap allergies", 0, "stored 1")
 	c.CheckLists("egg peanut", "latex soy")
 }

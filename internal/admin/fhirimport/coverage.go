@@ -25,8 +25,9 @@ type period struct {
 // It has more than one only after the undo of an export that later ones have followed.
 type coverage map[string][]period
 
-// otherTypes is the key of the coverage of the types that no export has had. An export with a _type gives it an empty
-// period. A state lacks the key if only earlier releases have written it, whose exports count as having all types.
+// otherTypes is the key of the coverage of the types that no export has had. An export with a _type or without a
+// manifest gives it an empty period.
+// A state lacks the key if only earlier releases have written it, whose exports count as having all types.
 const otherTypes = "*"
 
 // mergeCoverage returns the union of parts.
@@ -148,7 +149,8 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 	imported := r.state.getCoverage(r.state.Runs)
 	added := coverage{otherTypes: {{}}}
 	types := r.listCoveredTypes(imported)
-	if len(r.plan.Options.RequestedTypes)+len(r.result.OtherTypes) == 0 {
+	// Without a manifest, the file of a type may have been lost.
+	if r.options.Request != nil && len(r.plan.Options.RequestedTypes)+len(r.result.OtherTypes) == 0 {
 		types = append(types, otherTypes)
 	}
 	for _, resourceType := range types {
@@ -175,7 +177,8 @@ func (r *importRun) checkCoverage(export order.Export) error {
 	case !r.plan.HasFiles() || r.plan.Options.IsComplete || r.options.AllowsGap:
 		return nil
 	case r.options.Since.IsZero() && r.isFirstExport(export):
-		return nil
+		return errors.New("nothing shows that the files have all of the source's resources, so no list was written; " +
+			"pass the export's --manifest, or --complete if no file or line is missing and the export had no _since")
 	case r.options.Since.IsZero():
 		return errors.New("nothing shows that no export was skipped before this one, so no list was written; pass " +
 			"--since with its _since parameter, --complete if it had none, or --allow-gap for files outside the regular exports")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
@@ -12,6 +13,12 @@ func (c *testCluster) newIncrement(sinceDay, day int, lines ...string) testImpor
 	next := c.setDay(c.newImport("north", lines...), day).refuseGaps()
 	next.Since = getDay(sinceDay)
 	return next
+}
+
+// addManifest gives i the request of a manifest that has no parameters.
+func (i testImport) addManifest() testImport {
+	i.Request = &fhir.Request{}
+	return i
 }
 
 func TestExportAfterASkippedOneIsRefused(t *testing.T) {
@@ -37,14 +44,6 @@ func TestFirstExportOfASourceMustNotBeIncremental(t *testing.T) {
 	c.CheckLists("latex soy")
 }
 
-func TestFirstExportMayBeRepeatedWithoutAPeriod(t *testing.T) {
-	c := newMemoryCluster(t)
-	first := c.newImport("north", formatAllergy("a", 0, "latex")).omitExportTime().refuseGaps()
-	c.killBeforeWrite(first, formatKey(0))
-	c.checkConflicts(first)
-	c.CheckLists("latex")
-}
-
 func TestFilesOutsideTheRegularExportsCloseNoGap(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1))
@@ -65,7 +64,7 @@ func TestEachTypeHasItsOwnCoverage(t *testing.T) {
 	c := newMemoryCluster(t)
 	const condition = `{"resourceType":"Condition","id":"c","subject":{"reference":"Patient/0"}}`
 	const goal = `{"resourceType":"Goal","id":"g","subject":{"reference":"Patient/0"}}`
-	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex"), condition), 1))
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex"), condition), 1).addManifest())
 	allergies := c.newIncrement(1, 2, formatAllergy("b", 0, "soy"))
 	allergies.input.RequestedTypes = []string{"AllergyIntolerance"}
 	c.checkConflicts(allergies)
@@ -75,7 +74,7 @@ func TestEachTypeHasItsOwnCoverage(t *testing.T) {
 	c.checkRefusal(goals, "no dated export of Goal")
 
 	// An export of all types covers those without a change, and may have the first resource of another.
-	c.checkConflicts(c.newIncrement(1, 3, goal))
+	c.checkConflicts(c.newIncrement(1, 3, goal).addManifest())
 	c.checkConflicts(c.newIncrement(3, 4, condition))
 }
 
@@ -142,16 +141,17 @@ func TestExportOfAnotherSelectionClosesNoGap(t *testing.T) {
 func TestNewTypeNeedsEarlierExportsOfAllTypes(t *testing.T) {
 	for _, hadAllTypes := range []bool{true, false} {
 		c := newMemoryCluster(t)
-		first := c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1).markComplete()
+		first := c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1).markComplete().addManifest()
 		if !hadAllTypes {
 			first.input.RequestedTypes = []string{allergyType}
 		}
 		c.checkConflicts(first)
-		c.checkConflicts(c.newIncrement(1, 2, formatAllergy("b", 0, "soy")))
+		c.checkConflicts(c.newIncrement(1, 2, formatAllergy("b", 0, "soy")).addManifest())
 		lines := []string{formatRequest("r", 0, "m"), formatMedication("m", "warfarin")}
 		if !hadAllTypes {
 			c.checkRefusal(c.newIncrement(2, 3, lines...), "no dated export of Medication was imported")
-			c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")), 3).markComplete())
+			complete := c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy"))
+			c.checkConflicts(c.setDay(complete, 3).markComplete().addManifest())
 		}
 		c.checkConflicts(c.newIncrement(2, 4, lines...))
 		c.checkRequests(0, "r warfarin")

@@ -3,7 +3,6 @@ package fhirimport
 import (
 	"encoding/base64"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -83,7 +82,7 @@ func TestKnownBugLostLineOfAnUncountedFileIsNotNoticed(t *testing.T) {
 	knownbug.ExpectFailure(t, "0.6 listed-5", `patient 0 has "latex", expected "latex soy"`, func(t *testing.T) {
 		c := newMemoryCluster(t)
 		lines := []string{formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")}
-		c.checkListsUnlessReported(c.newImport("north", lines[:1]...), "latex soy")
+		c.checkListsUnlessReported(c.newImport("north", lines[:1]...).markComplete(), "latex soy")
 	})
 }
 
@@ -93,15 +92,5 @@ func TestKnownBugWrongMapIsUnnoticedWithoutEvidence(t *testing.T) {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
 		c.checkListsUnlessReported(c.addPatientMap(c.newImport("south", formatAllergy("b", 7, "soy")), "7,0"), "latex")
-	})
-}
-
-func TestKnownBugTypeThatNoSourceExportsReadsAsEmpty(t *testing.T) {
-	knownbug.ExpectFailure(t, "0.6 user-16", `reads as empty`, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)).markComplete())
-		if slices.Contains(c.listEmptyLists(), formatKey(0)) {
-			t.Errorf("%s reads as empty, expected an error because no export has covered its type", formatKey(0))
-		}
 	})
 }

@@ -10,7 +10,7 @@ func TestLaterImportSupersedesOneThatStillReadsItsInput(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	r := c.NewCommandRunner()
-	const commandLine = "import --source north --exported-at 2026-01-01T00:00:00Z "
+	const commandLine = "import --source north --allow-gap --exported-at 2026-01-01T00:00:00Z "
 	first := r.NewCommand(commandLine + "/dev/stdin")
 	var output strings.Builder
 	first.Stderr = &output
