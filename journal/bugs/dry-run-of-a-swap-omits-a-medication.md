@@ -5,4 +5,4 @@
 - **Cause:** A move first removes the leaving patient's entries, with their Medications, and then adds the other patient's. A dry run did both in one merge, in which a Medication that both patients take stays.
   So it counted one removal and one addition too few. The fuzzer saw a difference because a client had rewritten those lists without `meta`, which the new copy has again.
 - **Fix:** A dry run merges each such list twice in a row, in memory. So it keeps no list between the passes. The undo of a swap gets the same two merges.
-- **Test:** None remains, because import now refuses a swap in one command; see [admission](../admission-to-a-chart.md).
+- **Test:** `TestDryRunOfTwoMovesAndOfTheirUndoCountsASharedMedication`. Import now refuses a swap in one command.
