@@ -13,7 +13,8 @@ import (
 //
 // If another write intervenes, Update waits for its turn and calls change again with the newer value, until
 // the deadline. Contending calls finish one at a time, so many should use Patch. While 2b+1 servers answer
-// their queue, they finish in order of arrival, and those that arrive during the same write in random order.
+// their queue, they finish in order of arrival, and the servers' time orders those that arrive during the same write.
+// A caller whose link loses its turns moves behind the others.
 // At most one result is ever stored, that of the last call, so change should have no
 // other effect. If change returns an error, Update stores nothing and returns that error. Should it
 // wrap an outcome that is false of this call, such as another record's ErrNotFound, the result matches

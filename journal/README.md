@@ -212,3 +212,4 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [The reproductions of earlier bugs, run on release 0.6.0](old-reproductions-0.6.md)
 - [Independent check of history, erasure and investigations](independent-check-history.md)
 - [Testers of the fixes since cde44df9](testers-0.7.md)
+- [Contradictions in the manual of release 0.6.0](contradictions-0.6.md)
