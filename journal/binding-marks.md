@@ -27,10 +27,8 @@ These are counts of reads; the time was not measured.
 
 - An export reads each list with a departure time twice. An unbind makes it start again.
 - A restore after a recovery reads the file and each `Patient` once more, and a list of every type for each chart whose `Patient` and shard are both lost. It omits that if no record of the backup's charts or ledgers has survived.
-- A restore that skips a `Patient` exits with 1, so the suspension ends only with `recover --accept-data-loss`.
+- A restore that skips a `Patient` exits with 1.
 
 ## Limits
 
-- A command of an earlier release leaves no time. Neither does the undo of an import that changed no binding.
-- A list that a later import creates has no reassignment time.
-- A skipped chart has no mark. If an import binds the same person again, the clients' lists stay absent until the chart is restored again.
+A command of an earlier release leaves no time, nor does the undo of an import that changed no binding. A list that is created later has no reassignment time. Restore [marks the lists](restored-persons.md) for which it lacks that evidence.

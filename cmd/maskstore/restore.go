@@ -47,6 +47,8 @@ admin.toml, and waits for the others. Those need only a certificate with the rol
 	}
 	flags.addCommonFlags(command, "admin.toml")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "also replace edited and deleted records")
+	command.Flags().BoolVar(&options.KeepsStored, "keep-stored", false,
+		"only remove the incomplete marks that a restore has given the lists of --key and --prefix")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "list the records that differ from the backup, and write nothing")
 	command.Flags().StringArrayVar(&options.Keys, "key", nil, "restore only the record with this `KEY`; repeatable")
 	command.Flags().StringArrayVar(&options.Prefixes, "prefix", nil, "restore only the records whose keys begin with `PREFIX`; repeatable")
@@ -62,6 +64,9 @@ admin.toml, and waits for the others. Those need only a certificate with the rol
 	}
 	for _, name := range []string{"dry-run", "key", "prefix"} {
 		command.MarkFlagsMutuallyExclusive("part", name)
+	}
+	for _, name := range []string{"overwrite", "dry-run", "part", "verify"} {
+		command.MarkFlagsMutuallyExclusive("keep-stored", name)
 	}
 	return command
 }

@@ -19,20 +19,36 @@ import (
 
 // chartWatch belongs to one export.
 type chartWatch struct {
-	store         *bulk.StateStore
-	ledgers       bulk.Ledgers
-	startedAt     time.Time
-	initialHolder *commandlock.Holder
+	store       *bulk.StateStore
+	ledgers     bulk.Ledgers
+	startedAt   time.Time
+	initialLock commandlock.State
+	lockVersion wire.Version // that precedes initialLock
 	// reassignmentTimes has, by the key of each deferred shard, its last reassignment when the scan read it.
 	reassignmentTimes map[string]int64
 }
 
 func (c *Cluster) watchCharts(ctx context.Context, options bulk.Options, startedAt time.Time) *chartWatch {
 	store := &bulk.StateStore{Cluster: c.Cluster, Options: options}
-	lock, _ := commandlock.ReadStateWithTimeout(ctx, store) // That record must never stop a backup.
-	return &chartWatch{
-		store: store, ledgers: c.Ledgers, startedAt: startedAt, initialHolder: lock.Holder, reassignmentTimes: map[string]int64{},
-	}
+	w := &chartWatch{store: store, ledgers: c.Ledgers, startedAt: startedAt, reassignmentTimes: map[string]int64{}}
+	w.lockVersion = w.readLockVersion(ctx)
+	w.initialLock, _ = commandlock.ReadStateWithTimeout(ctx, store) // That record must never stop a backup.
+	return w
+}
+
+// readLockVersion returns the zero Version if the lock is unreadable.
+func (w *chartWatch) readLockVersion(ctx context.Context) wire.Version {
+	ctx, cancel := context.WithTimeout(ctx, w.store.Options.GetTimeout())
+	defer cancel()
+	record, _ := w.store.Records.Read(ctx, commandlock.Key)
+	return record.Version
+}
+
+// hasOverlappedBindings reports whether an undo, an unbind or a confirmation has begun or ended since the export
+// began. Unlike the times in the charts, that depends on no clock.
+func (w *chartWatch) hasOverlappedBindings(ctx context.Context) bool {
+	lock, err := commandlock.ReadStateWithTimeout(ctx, w.store)
+	return err == nil && !lock.HasBlockedImportsSince(w.initialLock) && w.readLockVersion(ctx) != w.lockVersion
 }
 
 // deferShard reports whether record is a chart shard or such a list, which visitShards will then read again.
@@ -68,18 +84,18 @@ func (w *chartWatch) visitShards(ctx context.Context, visit func(bulk.Record, er
 		}
 		return nil
 	})
-	return hasReassignment, err
+	return hasReassignment || w.hasOverlappedBindings(ctx), err
 }
 
 // getEarliestTime returns the start of the export, or of a command that began before it and has ended since.
 // A command takes the time of a reassignment before it writes the lists.
 func (w *chartWatch) getEarliestTime(ctx context.Context) time.Time {
-	if w.initialHolder == nil || w.initialHolder.StartedAt.After(w.startedAt) {
+	if w.initialLock.Holder == nil || w.initialLock.Holder.StartedAt.After(w.startedAt) {
 		return w.startedAt
 	}
 	lock, _ := commandlock.ReadStateWithTimeout(ctx, w.store)
-	if lock.Holder != nil && lock.Holder.ID == w.initialHolder.ID {
+	if lock.Holder != nil && lock.Holder.ID == w.initialLock.Holder.ID {
 		return w.startedAt
 	}
-	return w.initialHolder.StartedAt
+	return w.initialLock.Holder.StartedAt
 }

@@ -21,6 +21,8 @@ type RestoreOptions struct {
 	bulk.Options
 	Overwrite bool // replace every value that differs from the backup's
 	IsDryRun  bool // only read the cluster
+	// KeepsStored only removes the marks that a restore has given the selected lists. It excludes the other options.
+	KeepsStored bool
 	// Keys and Prefixes select the records that match any of them. If both are empty, every record is selected.
 	Keys, Prefixes []string
 	// Part, unless zero, requires a suspended cluster, and excludes IsDryRun, Keys and Prefixes.
@@ -38,6 +40,9 @@ type Difference struct {
 	Writer     string `json:"writer,omitempty"` // of the cluster's value
 	IsDeleted  bool   `json:"deleted,omitempty"`
 	IsReplaced bool   `json:"replaced"`
+
+	isMarked     bool     // see bulk.Counts.Marked
+	unprovenKeys []string // of the lists that got the mark of provenance.RestoreOwner before this Patient was written
 }
 
 // Values of Difference.Reason.
@@ -51,6 +56,10 @@ const (
 var ErrOtherPerson = errors.New("their charts have or had other persons than in the backup, so its lists may be " +
 	"about somebody else; --dry-run lists them as other-person")
 
+// ErrMarkedLists is an ErrOtherPerson after which no skipped or unproven list reads as complete, so a suspension can end.
+var ErrMarkedLists = fmt.Errorf("%w; the lists that may lack entries or be another person's now read as incomplete, "+
+	"until an import or a restore completes them, or restore --keep-stored accepts them", ErrOtherPerson)
+
 // ErrUnknownHistory means that a restore has finished, except for records that may hold either a later edit or a value older than the backup's.
 var ErrUnknownHistory = errors.New("they may be older or newer than the backup's, because a recovery followed the backup or release 0.2.0 restored them; " +
 	"--dry-run lists them as unknown-history, and --overwrite --key KEY replaces one")
@@ -60,6 +69,9 @@ func isFinished(err error) bool {
 	keepsValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson) || errors.Is(err, erasure.ErrUnadopted)
 	return err == nil || keepsValues || errors.Is(err, ErrUnappliedDeletions)
 }
+
+// endsSuspension reports whether a restore that has returned err has left no record stale or missing without a mark.
+func endsSuspension(err error) bool { return err == nil || errors.Is(err, ErrMarkedLists) }
 
 func (o RestoreOptions) hasSelection() bool { return len(o.Keys)+len(o.Prefixes) > 0 }
 
@@ -76,6 +88,9 @@ func (o RestoreOptions) getSelector() func(key string) bool {
 // After an error the Counts cover the records that finished. Those of a successful part 1 cover all parts.
 func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOptions) (bulk.Counts, error) {
 	ctx = records.WithSuspendedPartitions(ctx)
+	if options.KeepsStored {
+		return c.removeMarks(ctx, source, options)
+	}
 	recordCount := source.Summary.RecordCount / int64(max(options.Part.Count, 1))
 	if options.hasSelection() {
 		if err := c.checkSelection(ctx, source, options); err != nil {
@@ -105,7 +120,7 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 
 // restorePhases follows beginRestore. With hasReceipt, it writes only the sources' states.
 func (s *stateRestorer) restorePhases(ctx context.Context, recordCount int64, hasReceipt bool) (bulk.Counts, error) {
-	t := &tally{options: s.options, bar: progress.NewBar(s.options.Progress, "restoring", recordCount, "records")}
+	t := newTally(s.options, recordCount)
 	// The sources' states come first, because they hold the conflicts that the other writes cause.
 	err := s.restoreRecords(ctx, t, s.visitSourceStates)
 	for phase := chart.WritePhase(0); err == nil && !hasReceipt && phase < chart.PhaseCount; phase++ {
@@ -120,7 +135,7 @@ func (s *stateRestorer) restorePhases(ctx context.Context, recordCount int64, ha
 	if err != nil {
 		return t.counts, t.counts.DescribeInterruption(err)
 	}
-	return t.counts, t.checkKeptValues()
+	return t.counts, cmp.Or(t.checkKeptValues(), t.checkMarkedLists())
 }
 
 // restoreRecords restores the records of visitRecords concurrently, and adds them to t.
@@ -148,7 +163,12 @@ type tally struct {
 	mutex           sync.Mutex // guards the following, and the calls of options.OnDifference
 	counts          bulk.Counts
 	unknownCount    int
-	reassignedCount int
+	reassignedCount int // without counts.Marked
+	unprovenKeys    []string
+}
+
+func newTally(options RestoreOptions, recordCount int64) *tally {
+	return &tally{options: options, bar: progress.NewBar(options.Progress, "restoring", recordCount, "records")}
 }
 
 func (t *tally) addDifference(difference Difference) error {
@@ -158,9 +178,12 @@ func (t *tally) addDifference(difference Difference) error {
 	if difference.Reason == ReasonUnknownHistory && !difference.IsReplaced {
 		t.unknownCount++
 	}
-	if difference.Reason == ReasonOtherPerson {
+	if difference.isMarked {
+		t.counts.Marked++
+	} else if difference.Reason == ReasonOtherPerson {
 		t.reassignedCount++
 	}
+	t.unprovenKeys = append(t.unprovenKeys, difference.unprovenKeys...)
 	_ = t.bar.Add(1)
 	if t.options.OnDifference == nil || difference.getOutcome() == bulk.OutcomeIdentical {
 		return nil
@@ -174,7 +197,19 @@ func (t *tally) checkKeptValues() error {
 	case t.unknownCount > 0:
 		return fmt.Errorf("%d records keep their values: %w", t.unknownCount, ErrUnknownHistory)
 	case t.reassignedCount > 0:
-		return fmt.Errorf("%d records keep their values: %w", t.reassignedCount, ErrOtherPerson)
+		return fmt.Errorf("%d records keep their values: %w", int64(t.reassignedCount)+t.counts.Marked, ErrOtherPerson)
+	}
+	return nil
+}
+
+// checkMarkedLists returns ErrMarkedLists if an operator has to look at a list.
+func (t *tally) checkMarkedLists() error {
+	switch {
+	case len(t.unprovenKeys) > 0:
+		return fmt.Errorf("%d records keep their values, and no surviving record shows whose these newer lists are: %s: %w",
+			t.counts.Marked, joinFirstItems(t.unprovenKeys), ErrMarkedLists)
+	case t.counts.Marked > 0:
+		return fmt.Errorf("%d records keep their values: %w", t.counts.Marked, ErrMarkedLists)
 	}
 	return nil
 }

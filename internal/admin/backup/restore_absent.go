@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -39,6 +40,10 @@ func (s *stateRestorer) restoreValue(ctx context.Context, record bulk.Record, ov
 func (r *recordRestorer) createRecord(ctx context.Context, record bulk.Record, overwrite bool) (isCreated bool, err error) {
 	if isReassigned, err := r.guard.IsReassigned(ctx, record.Key); isReassigned || err != nil {
 		return false, err
+	}
+	hasUnprovenLists := chart.IsPatientKey(record.Key) && len(r.guard.ListUnprovenLists(record.Key)) > 0
+	if hasUnprovenLists || needsPlaceholder(record) {
+		return false, nil
 	}
 	restored := r.newProvenance(record)
 	r.applyOverwrite(&restored, overwrite)

@@ -51,7 +51,7 @@ func (s *stateRestorer) finishLock(ctx context.Context, restoreErr error) error 
 	switch {
 	case s.lock == nil:
 		return restoreErr
-	case isFinished(restoreErr) && s.options.Part.Count == 0:
+	case isFinished(restoreErr) && s.options.Part.Count == 0, endsSuspension(restoreErr):
 		return errors.Join(restoreErr, s.lock.Release(ctx))
 	}
 	return s.lock.Finish(ctx, restoreErr)

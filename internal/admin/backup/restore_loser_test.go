@@ -4,7 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -113,5 +115,24 @@ func TestRestoreTakesNoBlindWriteFromBeforeTheBackupForALaterOne(t *testing.T) {
 		if _, err := c.Restore(t.Context(), latest, RestoreOptions{}); !errors.Is(err, expectedErr) {
 			t.Errorf("with a write of day %d, error = %v, expected %v", day, err, expectedErr)
 		}
+	}
+}
+
+// s1ops-11
+func TestNoClockMakesASettledBlindWriteLaterThanTheBackup(t *testing.T) {
+	c := newNamedCluster(t, "own")
+	c.PutText("original")
+	candidate := c.Memory.Records[formatKey(0)].Version
+	c.PutTextConditionally("acknowledged")
+	latest := c.beginBackupAt(getDay(2), 1).Finish()
+	candidate.Counter++
+	candidate.UnixNano = getDay(3).UnixNano()
+	choice := c.Memory.Records[formatKey(0)]
+	choice.Version = wire.Version{Counter: candidate.Counter + 1}
+	choice.Value = []byte("failed")
+	choice.Provenance = provenance.EncodeSourceVersion(choice.Version, candidate)
+	c.SetRecovery(choice, true)
+	if _, err := c.Restore(t.Context(), latest, RestoreOptions{}); !errors.Is(err, ErrUnknownHistory) {
+		t.Errorf("error = %v, expected ErrUnknownHistory", err)
 	}
 }

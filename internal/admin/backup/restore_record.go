@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -78,16 +81,24 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		result, err = comparison{Difference: difference, needsWrite: overwrite}, nil
 	}
 	if err == nil && result.IsReplaced {
-		if isReassigned, err := r.guard.IsReassigned(ctx, record.Key); isReassigned || err != nil {
-			return Difference{Key: record.Key, Reason: ReasonOtherPerson, Writer: current.Writer, IsDeleted: current.Deleted}, err
+		var isReassigned bool
+		if isReassigned, err = r.guard.IsReassigned(ctx, record.Key); isReassigned {
+			return r.skipRecord(ctx, current, record, result.isOutdated)
+		}
+		addsPatient := chart.IsPatientKey(record.Key) && chart.HasEntries(record.Value) && !chart.HasEntries(current.Value)
+		if err == nil && addsPatient && result.isOutdated && !r.isDryRun {
+			result.unprovenKeys, err = r.markUnprovenLists(ctx, record.Key)
 		}
 	}
 	switch {
 	case err != nil:
 	case result.needsWrite && !r.isDryRun:
 		r.applyOverwrite(&restored, overwrite)
-		// Only import may remove a mark.
+		// Only import may remove a source's mark.
 		stored := provenance.Decode(current.Plaintext)
+		if result.IsReplaced {
+			stored.SetIncomplete(provenance.RestoreOwner, false)
+		}
 		restored.AddListTypes(stored.ListTypes)
 		hasOwnMarks := !result.isOlderCopy && restored.AddIncompleteMarks(stored)
 		if hasOwnMarks && !r.isOwnBackup() { // That cluster's later backups lack the mark, so the list must not count as their copy.
@@ -96,14 +107,35 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		}
 		write := bulk.RestoredWrite{Record: record.Plaintext, IsReplaced: result.IsReplaced, IsOutdated: result.isOutdated}
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
-			next := restored.AttachToSuccessor(record.Plaintext, current.Version)
-			err = r.replaceVersion(ctx, current.Version, records.RestoredValue{Plaintext: next, Requests: record.Requests})
+			err = r.writeRecord(ctx, current.Version, record, restored)
 		}
 	case !mayBePending || result.IsReplaced:
 	case !r.isDryRun:
 		err = r.fenceVersion(ctx, record.Key, current.Version)
 	}
 	return result.Difference, err
+}
+
+// writeRecord replaces base with record, and gives it the provenance restored.
+func (r *recordRestorer) writeRecord(ctx context.Context, base wire.Version, record bulk.Record, restored provenance.Provenance) error {
+	if base.IsZero() && needsPlaceholder(record) {
+		oldest := provenance.Provenance{Origin: provenance.Origin{BackupTime: bulk.PlaceholderBackupTime}}
+		tombstone := envelope.Plaintext{Key: record.Key, Writer: cmp.Or(r.Identity.ID, record.Writer), Deleted: true}
+		var err error
+		if base, err = r.Records.Replace(ctx, base, oldest.AttachToSuccessor(tombstone, base)); err != nil {
+			return err
+		}
+	}
+	next := restored.AttachToSuccessor(record.Plaintext, base)
+	return r.replaceVersion(ctx, base, records.RestoredValue{Plaintext: next, Requests: record.Requests})
+}
+
+// needsPlaceholder reports whether record belongs to a chart whose erasure finds it only by a scan. A tombstone
+// precedes its creation, so that an erasure can exclude the value even if that is in flight when the restore is abandoned.
+func needsPlaceholder(record bulk.Record) bool {
+	chartID := chart.ParsePatientID(record.Key)
+	resourceType, isInChart := strings.CutPrefix(record.Key, chart.FormatKey(chartID, ""))
+	return isInChart && !record.Deleted && !slices.Contains(chart.ResourceTypes, resourceType)
 }
 
 // fenceVersion decides every interrupted write of the record, which no read may show.
@@ -136,8 +168,14 @@ func (r *recordRestorer) newProvenance(record bulk.Record) provenance.Provenance
 // newCopy returns a successor of current that has value, and does not count as a client's edit. After a recovery it
 // names the source version of current, because the slot of the copy would hide from a later backup that the value is stale.
 func (r *recordRestorer) newCopy(current records.Record, value []byte) envelope.Plaintext {
+	return r.newMarkedCopy(current, value, provenance.Provenance{})
+}
+
+// newMarkedCopy is newCopy, and adds the incomplete marks of marks.
+func (r *recordRestorer) newMarkedCopy(current records.Record, value []byte, marks provenance.Provenance) envelope.Plaintext {
 	version := current.Version.NextSlot()
 	next := provenance.Rebind(current.Plaintext, current.Version, current.IsFirstFormat, value, version)
+	next = provenance.InheritMarks(next, marks)
 	if r.followsRecovery() || r.awaitsRestore() {
 		next.Provenance = provenance.AppendSourceVersion(next.Provenance, version, provenance.GetSourceVersion(current.Plaintext, current.Version))
 	}
@@ -194,7 +232,8 @@ func (r *recordRestorer) compareRecords(current records.Record, record bulk.Reco
 	}
 	isReplaced := isOutdated || overwrite
 	isOlderCopy := isOutdated && (reason == "stale" || reason == "restored")
-	result := comparison{Difference{record.Key, reason, current.Writer, current.Deleted, isReplaced}, isOutdated, isReplaced, isOlderCopy}
+	difference := Difference{Key: record.Key, Reason: reason, Writer: current.Writer, IsDeleted: current.Deleted, IsReplaced: isReplaced}
+	result := comparison{difference, isOutdated, isReplaced, isOlderCopy}
 	lacksMark := isReplaced && stored.AddIncompleteMarks(restored)
 	// An equal value with a later import's mark says that a client has removed what that import added.
 	hasOtherImports := overwrite && !stored.HasSameImports(restored)

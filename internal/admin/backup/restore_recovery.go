@@ -72,12 +72,15 @@ func (r *recordRestorer) isSuspendedSinceBackup(key string) bool {
 	return isSuspended && hasComparableVersions(r.header, clusterMap)
 }
 
-// mayBeFailedWrite reports whether a survivor above the backup's value is a blind write from before the backup.
-// The export would have read it if it had succeeded, unless its clock was slow. Only ballots could tell, and neither value has one.
+// mayBeFailedWrite reports whether a survivor above the backup's value is a blind write that may precede that value.
+// Only ballots could tell, and neither value has one. A write that a later one has excluded has too few holders for
+// a recovery, so settle has chosen it, unless liars have added their votes. Its time therefore only adds suspects.
 func (r *recordRestorer) mayBeFailedWrite(current records.Record, record bulk.Record) bool {
 	source := provenance.GetSourceVersion(current.Plaintext, current.Version)
-	isEarlierBlindWrite := source.Sequence == 0 && source.UnixNano < r.header.StartedAt.UnixNano()
-	return isEarlierBlindWrite && record.Slot.Less(bulk.GetSlot(source)) && r.isSuspendedSinceBackup(record.Key)
+	isMarkedCopy := provenance.Decode(current.Plaintext).IsIncomplete(provenance.RestoreOwner)
+	isChoice := source != current.Version && !isMarkedCopy
+	isSuspect := source.Sequence == 0 && (isChoice || source.UnixNano < r.header.StartedAt.UnixNano())
+	return isSuspect && record.Slot.Less(bulk.GetSlot(source)) && r.isSuspendedSinceBackup(record.Key)
 }
 
 // CheckRecovery returns an error unless a finished restore of all of b, which began under
@@ -108,7 +111,7 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts bulk.Counts, last
 			"and delete the records that only that cluster has; otherwise finish that restore, and end the suspension", clusterID)
 	}
 	hasWholeVersions := b.Summary.Epoch != 0
-	if count := counts.SkippedEdited + counts.SkippedImported; count > 0 && (!hasWholeVersions || !hasComparableVersions(b.Summary.Header, clusterMap)) {
+	if count := counts.SkippedEdited - counts.Marked + counts.SkippedImported; count > 0 && (!hasWholeVersions || !hasComparableVersions(b.Summary.Header, clusterMap)) {
 		return fmt.Errorf("%d records keep a value that may be older than the backup's; --dry-run lists them, and --overwrite replaces them", count)
 	}
 	return nil

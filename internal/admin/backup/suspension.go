@@ -56,11 +56,11 @@ func (s *suspension) runRestore(ctx context.Context) (err error) {
 	if s.Options.hasSelection() {
 		return err
 	}
-	if err == nil {
-		err = saveRestore(s.Configuration.StateDirectory, suspended, s.source.Summary.Header, true)
-	}
-	if err == nil {
-		return s.resumePartitions(ctx, suspended)
+	if endsSuspension(err) {
+		if saveErr := saveRestore(s.Configuration.StateDirectory, suspended, s.source.Summary.Header, true); saveErr != nil {
+			return errors.Join(err, saveErr)
+		}
+		return errors.Join(err, s.resumePartitions(ctx, suspended))
 	}
 	if ctx.Err() == nil { // Returned disks refuse the writes of a restore, which may be the cause.
 		err = errors.Join(err, s.checkReturnedDisks())

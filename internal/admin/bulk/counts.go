@@ -22,6 +22,8 @@ type Counts struct {
 	SkippedEdited    int64 `json:"skippedEdited"`
 	SkippedImported  int64 `json:"skippedImported"`
 	SkippedErased    int64 `json:"skippedErased,omitempty"`
+	// Marked are those of SkippedEdited that may be another person's in the backup, and read as incomplete if they may lack entries.
+	Marked int64 `json:"marked,omitempty"`
 }
 
 // AddOutcome counts one record.
@@ -50,6 +52,7 @@ func (c *Counts) AddCounts(other Counts) {
 	c.SkippedEdited += other.SkippedEdited
 	c.SkippedImported += other.SkippedImported
 	c.SkippedErased += other.SkippedErased
+	c.Marked += other.Marked
 }
 
 // DescribeInterruption adds the counts to err, unless that is nil.

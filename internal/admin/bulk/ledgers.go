@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/records"
@@ -67,6 +68,11 @@ type Restore struct {
 type LedgerGuard interface {
 	// IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
 	IsReassigned(ctx context.Context, key string) (bool, error)
+	// PrepareSkip precedes the skip of such a record, saved, in place of which the cluster keeps the older record current.
+	// It returns the incomplete marks that current needs. isMarked is false if current must stay as it is.
+	PrepareSkip(ctx context.Context, saved, current envelope.Plaintext) (marks provenance.Provenance, isMarked bool, err error)
+	// ListUnprovenLists returns, by key, the incomplete marks that lists need before their chart gets the backup's Patient.
+	ListUnprovenLists(patientKey string) map[string]provenance.Provenance
 	// PrepareWrite precedes each write of a record of the backup, and returns the value to write.
 	PrepareWrite(ctx context.Context, write RestoredWrite) ([]byte, error)
 	// FinishRecord follows the restore of the record with key.

@@ -13,7 +13,6 @@ import (
 	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -151,16 +150,21 @@ func TestPausedRestoreUndoesNoOtherCommand(t *testing.T) {
 	}
 }
 
+// 0.6 restore-2
 func TestAbandonedRestoreCreatesNoKeyInAnErasedChart(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "restore-2", "expected no record", func(t *testing.T) {
-		const noteKey = "Patient/0/note"
+	const noteKey = "Patient/0/note"
+	for pausedWrite := 1; pausedWrite <= 2; pausedWrite++ {
 		c := newNamedChartOfA(t)
 		c.Memory.EditValue(noteKey, true, func([]byte) []byte { return []byte("text") })
 		saved := c.beginBackup().Finish()
 		delete(c.Memory.Records, noteKey)
+		writeCount := 0
 		c.Memory.InterceptWrite = func(key string, write func() error) error {
 			if key == noteKey {
+				writeCount++
+			}
+			if writeCount == pausedWrite {
 				c.Memory.InterceptWrite = nil
 				c.abandonCommand()
 				requireNoError(t, c.eraseUnderLock())
@@ -169,9 +173,9 @@ func TestAbandonedRestoreCreatesNoKeyInAnErasedChart(t *testing.T) {
 		}
 		_, _ = c.Restore(t.Context(), saved, backup.RestoreOptions{Keys: []string{noteKey}}) // It has lost the lock.
 		if c.Memory.Records[noteKey].Exists() {
-			t.Errorf("the erased chart has %s, expected no record", noteKey)
+			t.Errorf("after a pause at write %d, the erased chart has %s, expected no record", pausedWrite, noteKey)
 		}
-	})
+	}
 }
 
 func TestImportThatClosesARestoredConflictDecidesTheWriteInFlight(t *testing.T) {

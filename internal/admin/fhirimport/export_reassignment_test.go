@@ -2,6 +2,8 @@ package fhirimport
 
 import (
 	"context"
+	"errors"
+	"io"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -49,4 +52,32 @@ func TestExportStartsAgainIfAChartChangesItsPerson(t *testing.T) {
 	target.restoreBackups(backup.RestoreOptions{}, saved)
 	target.checkCodes(patientKey, "B")
 	target.CheckLists("soy")
+}
+
+// 0.6 listed-11
+func TestExportNoticesAChangeOfPersonByASlowClock(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
+	reassignOnce := sync.OnceValue(c.reassignUnderLock)
+	scanned := *c.Connection
+	scanned.Records = scannedStore{c.Records, func(key string) {
+		if key == formatKey(0) {
+			_ = reassignOnce() // checked below
+		}
+	}}
+	exporter := &backup.Cluster{Cluster: &scanned, Ledgers: undatedLedgers{c.Cluster}}
+	result, err := exporter.Export(t.Context(), io.Discard, bulk.Options{})
+	requireNoError(t, errors.Join(err, reassignOnce()))
+	if !result.HasReassignment {
+		t.Error("HasReassignment = false, expected true")
+	}
+}
+
+// undatedLedgers dates every change of person before every export.
+type undatedLedgers struct{ bulk.Ledgers }
+
+func (l undatedLedgers) FindLastReassignment(record envelope.Plaintext) (reassignedAt int64, isDeferred bool) {
+	_, isDeferred = l.Ledgers.FindLastReassignment(record)
+	return 0, isDeferred
 }

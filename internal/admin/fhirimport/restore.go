@@ -77,6 +77,9 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 		store:     &bulk.StateStore{Cluster: c.Cluster, Options: restore.Options, IsDryRun: restore.IsDryRun},
 		isCopied:  map[string]bool{},
 		isFlagged: map[restoredPart]bool{},
+		evidence:  map[string]chartEvidence{},
+
+		savedReassignments: map[string]int64{},
 	}
 	if err := guard.checkUnfinishedBindingChanges(ctx); err != nil {
 		return guard, err
@@ -98,6 +101,12 @@ type ledgerGuard struct {
 	vacatedCharts  sync.Map    // has the IDs of the charts whose Patient would return without its entries in another list
 	hasSurvivor    atomic.Bool // among the records of comparePersons
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
+
+	contradictedCharts sync.Map         // has those of foreignCharts that provably have another person
+	savedReassignments map[string]int64 // the backup's identity.Chart.ReassignedAt by chart ID, unless it is 0
+
+	evidenceMutex sync.Mutex
+	evidence      map[string]chartEvidence // by chart ID
 
 	mutex     sync.Mutex
 	isCopied  map[string]bool // by source

@@ -104,7 +104,7 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error
 		stored, _, _ := bulk.DecodeState[chartShard](record.Plaintext) // a damaged shard must not stop its own repair
 		cache.isReassigned = map[string]bool{}
 		for id, chart := range stored.Charts {
-			if chart.ReassignedAt > s.BackupTime {
+			if chart.ReassignedAt > s.savedReassignments[id] {
 				cache.isReassigned[id] = true
 			}
 		}

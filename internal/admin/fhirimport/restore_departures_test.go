@@ -9,12 +9,10 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 // losePersonRecords loses every record that names the person of chart 0, and the records with moreKeys.
@@ -135,57 +133,4 @@ func TestOverwriteKeepsTheListTypesOfAPatient(t *testing.T) {
 	if types := envelope.FindListTypes(c.Memory.Records[patientKey].Provenance); !chart.HasListType(types, "AllergyIntolerance") {
 		t.Errorf("ListTypes = %x, expected AllergyIntolerance", types)
 	}
-}
-
-// 0.6 restore-17
-func TestBackupThatOverlappedAChangeOfPersonRestoresCompletely(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "restore-17", "expected a complete restore", func(t *testing.T) {
-		c, target := newNamedChartOfA(t), newNamedCluster(t, "new")
-		export := c.beginBackup()
-		export.AddRecords(formatKey(0))
-		requireNoError(t, c.reassignUnderLock())
-		if _, err := target.Restore(t.Context(), export.Finish(), backup.RestoreOptions{}); err != nil {
-			t.Errorf("error = %v, expected a complete restore", err)
-		}
-	})
-}
-
-// s1chart-1
-func TestRestoreMixesNoPersonsIfOnlyALaterImportsListSurvives(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "s1chart-1", "expected one person", func(t *testing.T) {
-		c := newNamedCluster(t, "own")
-		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
-		saved := c.beginBackup().Finish()
-		requireNoError(t, c.unbindUnderLock())
-		next := c.newImport("north", formatPatient(0, "B", 1990)).markComplete()
-		conflicts, err := c.importUnderLock(next)
-		requireNoError(t, err)
-		_, err = c.importUnderLock(next.resolveConflicts(merge.ConfirmIdentity, conflicts...))
-		requireNoError(t, err)
-		_, err = c.importUnderLock(c.newImport("north", formatAllergy("b", 0, "soy")))
-		requireNoError(t, err)
-		c.losePersonRecords()
-		c.restoreUnlessOtherPerson(saved)
-		c.checkOnePerson()
-	})
-}
-
-// s1chart-5
-func TestRestoreAfterLostDisksReturnsAClientsListOfAnUnboundPatient(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "s1chart-5", "expected the client's list", func(t *testing.T) {
-		c := newNamedChartOfA(t)
-		key := chart.FormatKey("0", "Condition")
-		list := `{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Condition","id":"c"}}]}`
-		c.Memory.EditValue(key, true, func([]byte) []byte { return []byte(list) })
-		saved := c.beginBackup().Finish()
-		requireNoError(t, c.unbindUnderLock())
-		c.losePersonRecords(key)
-		c.restoreUnlessOtherPerson(saved)
-		if record := c.Memory.Records[key]; string(record.Value) != list && !record.IsIncomplete() {
-			t.Errorf("%s is %q, expected the client's list or an incomplete mark", key, record.Value)
-		}
-	})
 }

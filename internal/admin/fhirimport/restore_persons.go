@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -21,9 +23,12 @@ import (
 
 // This file finds the charts that may have another person than in a backup, although the cluster's chart shard does not say so.
 
+// maxSmallChartCount is the number of charts up to which a partition may well survive without any record of a backup.
+const maxSmallChartCount = 256
+
 func isChartShardKey(key string) bool {
-	_, path := bulk.ParseStateKey(key)
-	return strings.HasPrefix(key, chartShardPrefix) && path == ""
+	_, sourcePath := bulk.ParseStateKey(key)
+	return strings.HasPrefix(key, chartShardPrefix) && sourcePath == ""
 }
 
 func isLedgerShardKey(key string) bool {
@@ -52,8 +57,8 @@ func getListDepartureTime(record envelope.Plaintext) int64 {
 	return provenance.Decode(record).GetDepartureTime()
 }
 
-// findForeignCharts sets s.foreignCharts and s.vacatedCharts. It reads the backup once more if that has overlapped an import, if a recovery has
-// followed it, or if it is another cluster's and this one has sources.
+// findForeignCharts reads the backup once, and compares it with the cluster if a recovery has followed it, or if it is
+// another cluster's and this one has sources. It sets all that IsReassigned and ListUnprovenLists need.
 func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 	comparesPersons := s.FollowsRecovery
 	if !s.IsOwnBackup {
@@ -63,21 +68,26 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 		}
 		comparesPersons = sources.Exists()
 	}
-	hasOverlap := len(s.ConsistentSources) < len(s.SourceStates)
-	if !hasOverlap && !comparesPersons {
-		return nil
-	}
+	overlappedSources := slices.DeleteFunc(slices.Collect(maps.Keys(s.SourceStates)), s.isConsistent)
+	hasOverlap := len(overlappedSources) > 0
 	err := bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
 		return s.VisitRecords(func(record bulk.Record) error {
 			isShard := isChartShardKey(record.Key)
+			isList := chart.ParsePatientID(record.Key) != ""
 			if isShard {
-				s.findOverlappedCharts(record.Plaintext)
+				s.addSavedCharts(record.Plaintext, hasOverlap)
+			}
+			if hasOverlap && isList {
+				s.addOverlappedList(record.Plaintext, overlappedSources)
 			}
 			if hasOverlap && getListDepartureTime(record.Plaintext) > s.BackupTime {
 				s.vacatedCharts.Store(chart.ParsePatientID(record.Key), true)
 			}
+			if s.FollowsRecovery && isList {
+				s.addSavedList(record.Key)
+			}
 			namesPersons := isShard || chart.IsPatientKey(record.Key)
-			showsChange := s.FollowsRecovery && (chart.ParsePatientID(record.Key) != "" || isLedgerShardKey(record.Key))
+			showsChange := s.FollowsRecovery && (isList || isLedgerShardKey(record.Key))
 			if !comparesPersons || (!namesPersons && !showsChange) {
 				return ctx.Err()
 			}
@@ -88,20 +98,28 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			}})
 		})
 	})
-	if err != nil || !s.FollowsRecovery || !s.hasSurvivor.Load() {
+	if err != nil || !s.FollowsRecovery {
 		return err
 	}
-	return s.findReassignedLists(ctx)
+	return s.compareSurvivors(ctx)
 }
 
-// findOverlappedCharts adds the charts that have changed their persons during the export. Each list may be either person's.
-func (s *ledgerGuard) findOverlappedCharts(saved envelope.Plaintext) {
+// addSavedCharts takes a chart shard of the backup. If a chart has changed its person during the export, each list may be either person's.
+func (s *ledgerGuard) addSavedCharts(saved envelope.Plaintext, hasOverlap bool) {
 	shard, _, _ := bulk.DecodeState[chartShard](saved) // a damaged shard names nobody
 	for chartID, chart := range shard.Charts {
-		if chart.ReassignedAt > s.BackupTime {
+		if chart.ReassignedAt != 0 {
+			s.savedReassignments[chartID] = chart.ReassignedAt
+		}
+		if hasOverlap && chart.ReassignedAt > s.BackupTime {
 			s.foreignCharts.Store(chartID, true)
 		}
 	}
+}
+
+func (s *ledgerGuard) addContradictedChart(chartID string) {
+	s.foreignCharts.Store(chartID, true)
+	s.contradictedCharts.Store(chartID, true)
 }
 
 // comparePersons compares a list or a shard of the backup with the cluster's, unless the backup's is newer.
@@ -123,7 +141,7 @@ func (s *ledgerGuard) comparePersons(ctx context.Context, saved bulk.Record) err
 	case !chart.IsPatientKey(saved.Key):
 		return s.compareLists(ctx, saved.Plaintext, current.Plaintext)
 	case identity.ParsePatientRecord(saved.Value).Contradicts(identity.ParsePatientRecord(current.Value)):
-		s.foreignCharts.Store(chart.ParsePatientID(saved.Key), true)
+		s.addContradictedChart(chart.ParsePatientID(saved.Key))
 	}
 	return nil
 }
@@ -133,7 +151,7 @@ func (s *ledgerGuard) compareChartShards(saved, current envelope.Plaintext) {
 	currentShard, _, _ := bulk.DecodeState[chartShard](current)
 	for chartID, chart := range savedShard.Charts {
 		if chart.Contradicts(currentShard.Charts[chartID]) {
-			s.foreignCharts.Store(chartID, true)
+			s.addContradictedChart(chartID)
 		}
 	}
 }
@@ -142,32 +160,45 @@ func (s *ledgerGuard) compareChartShards(saved, current envelope.Plaintext) {
 func (s *ledgerGuard) compareBindings(ctx context.Context, saved, current envelope.Plaintext) (err error) {
 	savedShard, _, _ := bulk.DecodeState[ledgerShard](saved) // a damaged shard names nobody
 	currentShard, _, _ := bulk.DecodeState[ledgerShard](current)
-	if currentShard.RunID <= savedShard.RunID {
-		return nil
-	}
 	for patient, earlier := range savedShard.Bindings {
 		later := currentShard.Bindings[patient]
 		isOther := earlier.Person != nil && later.Person != nil && earlier.Person.Contradicts(*later.Person)
-		if hasChanged := isOther || later.ChartID != earlier.ChartID; err == nil && hasChanged && earlier.ChartID != "" {
+		switch {
+		case err != nil || earlier.ChartID == "":
+		case !isOther && later.ChartID == earlier.ChartID:
+			s.confirmBinding(earlier.ChartID)
+		case currentShard.RunID > savedShard.RunID:
 			err = s.suspectChart(ctx, earlier.ChartID)
 		}
 	}
 	return err
 }
 
-// compareLists finds a surviving list from which a patient has left since the backup, without returning.
+// compareLists examines a surviving list that is at least as new as the backup's.
 func (s *ledgerGuard) compareLists(ctx context.Context, saved, current envelope.Plaintext) error {
-	if provenance.Decode(current).GetDepartureTime() <= provenance.Decode(saved).GetDepartureTime() {
-		return nil
-	}
-	savedURLs, currentURLs := listSourceURLs(saved.Value), listSourceURLs(current.Value)
-	isSaved := func(url string) bool { _, isFound := slices.BinarySearch(savedURLs, url); return isFound }
-	if len(savedURLs) == 0 || slices.ContainsFunc(currentURLs, isSaved) {
-		return nil
-	}
 	chartID := chart.ParsePatientID(saved.Key)
-	s.vacatedCharts.Store(chartID, true)
-	return s.suspectChart(ctx, chartID)
+	earlier, later := provenance.Decode(saved), provenance.Decode(current)
+	savedURLs := listSourceURLs(saved.Value)
+	isSaved := func(url string) bool { _, isFound := slices.BinarySearch(savedURLs, url); return isFound }
+	keepsEntry := slices.ContainsFunc(listSourceURLs(current.Value), isSaved)
+	hasDeparture := later.GetDepartureTime() > earlier.GetDepartureTime()
+	if !bytes.Equal(saved.Value, current.Value) {
+		s.updateEvidence(chartID, func(evidence *chartEvidence) {
+			evidence.changedTypes = chart.AddListType(evidence.changedTypes, path.Base(saved.Key))
+		})
+	}
+	switch {
+	case hasDeparture && len(savedURLs) > 0 && !keepsEntry:
+		s.vacatedCharts.Store(chartID, true)
+		return s.suspectChart(ctx, chartID)
+	case later.GetReassignmentTime() > earlier.GetReassignmentTime():
+		return s.suspectChart(ctx, chartID)
+	case keepsEntry && !hasDeparture && !envelope.HasIncompleteMark(current.Provenance): // an unbind keeps and marks an edited entry
+		s.confirmBinding(chartID)
+	case len(savedURLs) > 0 && isEmptyList(current): // an unbind of release 0.6.0 left no departure time
+		s.addUnprovenSurvivor(saved.Key, newSourceMarks(saved.Value))
+	}
+	return nil
 }
 
 // suspectChart adds chartID to s.foreignCharts, unless its Patient or its chart shard has survived, which are better evidence.
@@ -190,12 +221,26 @@ func (s *ledgerGuard) isPersonLost(ctx context.Context, chartID string) (bool, e
 	return err == nil && !isSurvivor, err
 }
 
-// findReassignedLists reads every list of each chart in the backup whose person is lost, because the lists of a
-// new person may have other types than the backup's. It adds the chart to s.foreignCharts if one shows a later reassignment.
-func (s *ledgerGuard) findReassignedLists(ctx context.Context) error {
-	var lostCharts sync.Map // has chart IDs as its keys
-	err := bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+// compareSurvivors reads every list of each chart in the backup whose person is lost, unless a survivor
+// shows that its patient has stayed. The lists of a new person may have other types than the backup's.
+func (s *ledgerGuard) compareSurvivors(ctx context.Context) error {
+	unchangedSources, err := s.listSourcesWithSameBindings(ctx)
+	if isTotalLoss := !s.hasSurvivor.Load() && len(s.evidence) > maxSmallChartCount; err != nil || isTotalLoss {
+		return err
+	}
+	var lostCharts sync.Map      // has chart IDs as its keys
+	isBound := map[string]bool{} // in the backup, by chart ID
+	err = bulk.RunTasks(ctx, s.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
 		return s.VisitRecords(func(record bulk.Record) error {
+			if source, _ := bulk.ParseStateKey(record.Key); isLedgerShardKey(record.Key) {
+				shard, _, _ := bulk.DecodeState[ledgerShard](record.Plaintext) // a damaged shard names nobody
+				for _, binding := range shard.Bindings {
+					isBound[binding.ChartID] = true
+					if slices.Contains(unchangedSources, source) {
+						s.confirmBinding(binding.ChartID)
+					}
+				}
+			}
 			if !chart.IsPatientKey(record.Key) {
 				return ctx.Err()
 			}
@@ -213,10 +258,15 @@ func (s *ledgerGuard) findReassignedLists(ctx context.Context) error {
 		return err
 	}
 	return bulk.RunTasks(ctx, s.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
-		for chartID := range lostCharts.Range {
+		for lost := range lostCharts.Range {
+			chartID := lost.(string)
+			if s.getEvidence(chartID).hasSameBinding {
+				continue
+			}
 			for _, resourceType := range chart.ResourceTypes {
-				key := chart.FormatKey(chartID.(string), resourceType)
-				if err := submit(bulk.Task{Run: func(ctx context.Context) error { return s.checkReassignmentTime(ctx, key) }}); err != nil {
+				key := chart.FormatKey(chartID, resourceType)
+				err := submit(bulk.Task{Run: func(ctx context.Context) error { return s.checkSurvivor(ctx, key, isBound[chartID]) }})
+				if err != nil {
 					return err
 				}
 			}
@@ -225,10 +275,22 @@ func (s *ledgerGuard) findReassignedLists(ctx context.Context) error {
 	})
 }
 
-func (s *ledgerGuard) checkReassignmentTime(ctx context.Context, key string) error {
+// checkSurvivor examines the list with key, in a chart whose person is lost. Only a chart that isBound to a source's
+// patient can have been taken from that patient.
+func (s *ledgerGuard) checkSurvivor(ctx context.Context, key string, isBound bool) error {
+	chartID := chart.ParsePatientID(key)
+	evidence := s.getEvidence(chartID)
+	isSaved := chart.HasListType(evidence.savedTypes, path.Base(key))
+	if chart.IsPatientKey(key) || (isSaved && !chart.HasListType(evidence.changedTypes, path.Base(key))) {
+		return nil
+	}
 	list, err := s.store.ReadIfDecryptable(ctx, key)
-	if err == nil && provenance.Decode(list.Plaintext).GetReassignmentTime() > s.BackupTime {
-		s.foreignCharts.Store(chart.ParsePatientID(key), true)
+	switch {
+	case err != nil:
+	case !isSaved && provenance.Decode(list.Plaintext).GetReassignmentTime() != 0:
+		s.foreignCharts.Store(chartID, true)
+	case isBound && !isEmptyList(list.Plaintext):
+		s.addUnprovenSurvivor(key, newMarks(bulk.GetPlaintext(list)))
 	}
 	return err
 }

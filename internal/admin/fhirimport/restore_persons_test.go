@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 )
 
 func newNamedChartOfA(t *testing.T) *testCluster {
@@ -31,7 +32,8 @@ func (c *testCluster) loseRecords(keys ...string) {
 func (c *testCluster) checkOnePerson() {
 	c.t.Helper()
 	content := strings.Join(slices.Concat(c.ListCodes(patientKey), c.ListCodes(formatKey(0))), " ")
-	if content == "A soy" || content == "B latex" {
+	isReadable := !c.Memory.Records[formatKey(0)].IsIncomplete()
+	if isReadable && (content == "A soy" || content == "B latex") {
 		c.t.Errorf("the chart has %q, expected one person", content)
 	}
 }
@@ -120,8 +122,8 @@ func TestRestoreSkipsEveryListOfAChartThatChangedItsPersonDuringTheExport(t *tes
 		t.Errorf("error = %v, expected ErrOtherPerson", err)
 	}
 	for _, key := range []string{patientKey, formatKey(0)} {
-		if record := target.Memory.Records[key]; !record.Version.IsZero() {
-			t.Errorf("%s is %s, expected no record", key, record.Value)
+		if record := target.Memory.Records[key]; chart.HasEntries(record.Value) || !record.IsIncomplete() {
+			t.Errorf("%s is %s, expected an incomplete list without entries", key, record.Value)
 		}
 	}
 }

@@ -13,6 +13,10 @@ import (
 // envelope.IncompleteTag as its SourceHash, so that a reader finds it without decoding, and the source's hash as its WriteID.
 var incompleteSourceHash = binary.BigEndian.Uint64([]byte(envelope.IncompleteTag))
 
+// RestoreOwner is no valid name of a source. It owns the mark of a list whose person a restore could not prove,
+// if no import can complete that list.
+const RestoreOwner = "\xferestore"
+
 func newIncompleteMark(source string) mark {
 	return mark{SourceHash: incompleteSourceHash, WriteID: int64(xxh3.HashString(source))}
 }
