@@ -37,10 +37,7 @@ func (l *List) appendReachableMedications(medications []*entry, e *entry) []*ent
 		return medications
 	}
 	replaceReferences(e.stored.GetResource(), func(reference string) string {
-		if name := fhir.ParseReference(reference).Name; name != "" && !name.IsMedication() {
-			return reference
-		}
-		target := l.medicationsByReference[l.convertToServed(e, reference)]
+		target := l.findMedication(e, reference)
 		if target != nil && !slices.Contains(medications, target) {
 			medications = l.appendReachableMedications(append(medications, target), target)
 		}

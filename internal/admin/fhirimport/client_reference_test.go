@@ -43,15 +43,13 @@ func TestAbsoluteReferenceKeepsItsMedication(t *testing.T) {
 // 0.6 fhir-15
 func TestMedicationOfAClientsEntryGetsItsNewIngredient(t *testing.T) {
 	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m"), formatMedication("m", "mixture")))
+	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m"), compoundLine), missingMedication)
 	c.appendNorthReference("medicationReference")
-	c.checkConflicts(c.newImport("north", formatRequest("r", 1, "m")))
-	c.checkConflicts(c.newImport("north", compoundLine), missingMedication, missingMedication)
+	c.checkConflicts(c.newImport("north", formatRequest("r", 1, "m")), missingMedication, missingMedication)
 	c.checkConflicts(c.newImport("north", formatMedication("i", "penicillin")))
 	c.checkRequests(0, "compound own penicillin")
-	c.checkUndo("north-4", 2)
-	c.checkUndo("north-3", 0)
-	c.checkRequests(0, "mixture own")
+	c.checkConflicts(c.newImport("north", formatMedication("m", "mixture")))
+	c.checkClientsDrugs("compound", "penicillin")
 }
 
 // 0.6 fhir-16
@@ -112,7 +110,11 @@ func TestReferenceWithoutABaseURLNeverPassesToAnotherSource(t *testing.T) {
 			c.checkConflicts(deletion)
 		}
 		c.checkRequests(0, "own s warfarin")
-		c.checkClientsDrugs()
+		if isDeletedFirst {
+			c.checkClientsDrugs("amoxicillin") // the deletion has pinned it
+		} else {
+			c.checkClientsDrugs()
+		}
 	}
 }
 
@@ -122,7 +124,10 @@ func (c *testCluster) checkClientsDrugs(expected ...string) {
 	var actual []string
 	list := c.readServedList()
 	for _, resource := range searchServedList(c.t, list) {
-		if drug, isFound := followReference(list, resource, "medicationReference"); isFound && resource.GetString("code") == "own" {
+		if resource.GetString("code") != "own" {
+			continue
+		}
+		for _, drug := range followDrug(list, resource) {
 			actual = append(actual, drug.GetString("code"))
 		}
 	}

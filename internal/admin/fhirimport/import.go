@@ -55,6 +55,7 @@ type importRun struct {
 	bar               *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
+	withheldVersions  sync.Map      // see recordWithheldVersions
 	dryRunPatients    sync.Map      // has, by key, the results of merge.Ledger.KeepsRemovedPatient after a dry run's passRemovedPatients
 	unfinishedSources []string      // see findUnfinishedSources
 	erasures          bulk.Erasures // as beginCommand has read them
@@ -211,6 +212,7 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 	for conflict, resolution := range r.options.Resolutions {
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 	}
+	r.source.ListWithheldVersions = r.listWithheldVersions
 	r.source.ConfirmsLedger = r.keepsStored(sourceProblem{Kind: problemRestoredLedger})
 	r.hasRestoredLists = slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
 	err = r.bindings.planBindings(ctx, func(key string, ledger merge.Ledger) error {

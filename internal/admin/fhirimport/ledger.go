@@ -64,6 +64,7 @@ func (r *importRun) scanShard(ctx context.Context, shard int, visit ledgerVisito
 	r.lastLoggedRun = max(r.lastLoggedRun, state.findLastRun())
 	for key, ledger := range state.Ledgers {
 		if err == nil {
+			r.recordWithheldVersions(key, ledger)
 			err = visit(key, ledger)
 		}
 	}

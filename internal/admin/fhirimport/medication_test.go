@@ -30,8 +30,8 @@ func TestResolutionOfAMedicationReachesEveryList(t *testing.T) {
 	c.checkConflicts(resolution)
 	c.checkRequests(0, "2mg r1")
 	c.checkRequests(1, "2mg r2")
-	c.checkUndo("north-3", 1)
-	c.checkRequests(1, "10mg r2")
+	c.checkUndo("north-3", 2) // the second prescription is pinned to the version of its own export again
+	c.checkRequests(0, "10mg r1")
 }
 
 func TestListThatDiffersFromItsMedicationIsAConflict(t *testing.T) {
@@ -173,9 +173,10 @@ func TestKeptPrescriptionKeepsItsMedications(t *testing.T) {
 	c.resolveAll(merge.KeepStored)
 	c.checkConflicts(c.newImport("north", formatRequest("s", 0, "w"), formatMedication("w", "warfarin")))
 	c.checkRequests(0, "compound ingredient kept s warfarin")
-	c.checkConflicts(c.newMedicationDeletion(), missingMedication)
+	c.checkConflicts(c.newMedicationDeletion())
+	c.checkOrders(false, "kept of compound of ingredient", "s of warfarin")
 	c.checkUndo("north-5", 0)
-	c.checkRequests(0, "compound ingredient kept s warfarin")
+	c.checkOrders(false, "kept of compound of ingredient", "s of warfarin")
 }
 
 func TestAbsoluteIngredientIsIncludedOrReported(t *testing.T) {

@@ -41,6 +41,11 @@ func (c *testCluster) checkOrders(isIncomplete bool, expected ...string) {
 		references := members.CollectValues("medicationReference.reference")
 		for len(references) > 0 {
 			reference, _, _ := strings.Cut(rawjson.DecodeString(references[0]), "/_history/")
+			reference = strings.TrimPrefix(reference, northBaseURL)
+			if targets[reference].CollectValues("code.extension") != nil {
+				order += " of unknown"
+				break
+			}
 			order += " of " + targets[reference].GetString("code")
 			references = targets[reference].CollectValues("ingredient.itemReference.reference")
 		}
@@ -220,4 +225,135 @@ func TestVersionedReferenceStaysValidWhileTheContentIsEqual(t *testing.T) {
 	c.checkOrders(false, "4 of 1mg", "3 of 1mg")
 	c.checkConflicts(c.newImport("north", formatMedicationVersion("5mg", "4"), formatDosedRequest("s", "1", "m/_history/4")), bothChanged)
 	c.checkOrders(true, "4 of 1mg", "1 of 5mg")
+}
+
+func formatRedactedMedication(code string) string {
+	return strings.Replace(formatMedication("m", code), `"code"`, redactedMeta+`,"code"`, 1)
+}
+
+// s1fhir-1
+func TestNewDoseGetsNoMedicationFromBeforeAnIncompleteOne(t *testing.T) {
+	newPinnedCluster := func() *testCluster {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "1", "m")))
+		next := c.newImport("north", formatRedactedMedication("1mg"), formatDosedRequest("r", "5", "m"))
+		c.killBeforeWrite(next, requestKey)
+		for range 2 {
+			c.checkConflicts(next, bothChanged, merge.ReasonIncompleteResource)
+			c.checkOrders(true, "5 of unknown")
+		}
+		return c
+	}
+	c := newPinnedCluster()
+	c.checkConflicts(c.newImport("north", formatMedication("m", "1mg")))
+	c.checkOrders(false, "5 of 1mg")
+
+	c = newPinnedCluster()
+	c.checkUndo("north-2", 0)
+	c.checkOrders(false, "1 of 5mg")
+
+	c = newPinnedCluster()
+	c.resolveAll(merge.KeepStored)
+	c.checkOrders(false, "5 of unknown")
+	c.checkConflicts(c.newImport("north", formatDosedRequest("s", "2", "m")), bothChanged)
+	c.checkOrders(true, "5 of unknown", "2 of unknown")
+}
+
+func TestNewDoseGetsTheUnorderedMedicationOfItsExport(t *testing.T) {
+	lines := []string{formatMedication("m", "1mg"), formatDosedRequest("s", "5", "m")}
+	for resolution, expected := range map[merge.Resolution]string{
+		merge.KeepStored: "1 of 5mg", merge.TakeSource: "1 of 1mg", merge.Unresolved: "1 of 1mg",
+	} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "1", "m")))
+		next := c.newImport("north", lines...).omitExportTime()
+		dryRun := next
+		dryRun.IsDryRun = true
+		c.checkConflicts(dryRun, bothChanged, unordered)
+		c.checkConflicts(next, bothChanged, unordered)
+		c.checkOrders(true, "1 of 5mg", "5 of 1mg")
+		if resolution == merge.Unresolved {
+			c.checkConflicts(c.newImport("north", lines...))
+		} else {
+			c.resolveAll(resolution)
+		}
+		c.checkOrders(false, expected, "5 of 1mg")
+	}
+}
+
+// s1fhir-3
+func TestEditedDoseDoesNotFollowAReturningMedication(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.editRequestList(0, "4")
+	c.checkConflicts(c.newMedicationDeletion(), bothChanged)
+	c.checkUndo("north-2", 0)
+	c.checkRequests(0, "1mg 4")
+	c.checkConflicts(c.newMedicationDeletion(), bothChanged)
+	c.resolveAll(merge.KeepStored)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "5", "m")))
+	c.checkOrders(false, "4 of 1mg")
+}
+
+// s1fhir-3: release 0.6.0 removed a deleted Medication without a pin.
+func TestEditedDoseDoesNotFollowAMedicationThatWasRemovedWithoutAPin(t *testing.T) {
+	for code, expected := range map[string]string{"1mg": "4 of 1mg", "5mg": "4 of unknown"} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+		c.checkConflicts(c.newMedicationDeletion(), missingMedication)
+		c.editRequestList(0, "4")
+		c.checkError(c.newImport("north", formatMedication("m", code)), nil)
+		c.checkOrders(code == "5mg", expected)
+	}
+}
+
+// s1fhir-4
+func TestNewDoseGetsNoMedicationThatAClientHasEdited(t *testing.T) {
+	resolutions := []merge.Resolution{merge.KeepStored, merge.TakeSource}
+	for _, ofMedication := range resolutions {
+		for _, ofOrder := range resolutions {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "1", "m")))
+			c.editRequestList(1, "5mg tablet")
+			next := c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m"))
+			conflicts := c.checkConflicts(next, bothChanged, bothChanged)
+			resolution := c.newImport("north").resolveConflicts(ofMedication, conflicts[0])
+			resolution.Resolutions[conflicts[1]] = ofOrder
+			c.checkConflicts(resolution)
+			c.checkConflicts(next)
+			c.checkOrders(false, "5 of 1mg")
+		}
+	}
+}
+
+// s1fhir-9: the FHIR API of release 0.6.0 has created such entries.
+func TestClientsPrescriptionKeepsItsMedication(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+	order := strings.Replace(formatDosedRequest("s", "4", "m"), "Medication/", northBaseURL+"Medication/", 1)
+	c.appendClientEntry("https://gateway.maskstore.invalid/fhir/MedicationRequest/s", order)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "5mg"), formatDosedRequest("r", "1", "m")))
+	c.checkOrders(false, "1 of 5mg", "4 of 1mg")
+	c.checkUndo("north-2", 0)
+	c.checkOrders(false, "5 of 1mg", "4 of 1mg")
+}
+
+func TestUndoOfOnlyADoseGivesItNoLaterMedication(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.checkConflicts(c.newImport("north", formatDosedRequest("r", "1", "m")))
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg")))
+	for range 2 {
+		c.checkUndo("north-2", 1)
+		c.checkOrders(true, "5 of unknown")
+	}
+}
+
+func TestWithheldMedicationGetsNoNewIngredient(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", compoundLine, formatMedication("i", "1mg"), formatDosedRequest("r", "5", "m")))
+	next := c.newImport("north", formatRedactedMedication("other"), formatMedication("i", "5mg"))
+	c.checkConflicts(next, bothChanged, merge.ReasonIncompleteResource)
+	c.resolveAll(merge.KeepStored)
+	c.checkOrders(false, "5 of compound of 1mg")
 }

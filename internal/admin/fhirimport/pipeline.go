@@ -204,6 +204,7 @@ func (r *importRun) reportResult(list *listUpdate) error {
 		return err
 	}
 	merged := list.result
+	r.recordWithheldVersions(list.Key, merged.Ledger)
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
 	if len(list.undoSteps) > 0 && r.pass == passChanges {
 		if err := r.bindings.addLedgerRows(list.Key, merged.Ledger); err != nil {

@@ -55,6 +55,7 @@ func (c *Cluster) Undo(
 		return r.result, err
 	}
 	r.source = merge.Source{Name: source, OwnsLegacyLists: sources[0].OwnsLegacyLists, IsUndo: true}
+	r.source.ListWithheldVersions = r.listWithheldVersions
 	r.definesPatientIDs = sources[0].DefinesPatientIDs
 	r.undoneRun = number
 	r.source.UndoneRun = number

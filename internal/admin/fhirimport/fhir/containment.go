@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -17,6 +18,14 @@ const copyIDPrefix = "maskstore-"
 // HasMedicationCopy reports whether resource references a copy that ContainMedications has made.
 func HasMedicationCopy(resource []byte) bool {
 	return bytes.Contains(resource, []byte(`"#`+copyIDPrefix))
+}
+
+// FormatUnknownMedication returns the text to copy in place of a version of the Medication called name that import lacks.
+// It names no drug, so that no reader takes another version for it.
+func FormatUnknownMedication(name Name) []byte {
+	const extension = `{"url":"http://hl7.org/fhir/StructureDefinition/data-absent-reason","valueCode":"unknown"}`
+	text := rawjson.QuoteString("unknown drug: a version of the source's " + string(name) + " that is not available")
+	return fmt.Appendf(nil, `{"resourceType":"Medication","code":{"extension":[%s],"text":%s}}`, extension, text)
 }
 
 // ContainMedications returns resource with a contained copy of each Medication that it references, directly or as an

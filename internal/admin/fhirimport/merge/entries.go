@@ -85,6 +85,7 @@ type rewrite struct {
 	removedMembers    []byte // see Step
 	hasMergedNotes    bool   // see Step
 	original, current fhir.Digest
+	revertedRun       int64 // the earliest run whose step an undo has applied to the entry, or 0
 }
 
 // applyChange makes the list agree with change. entry is nil if the list lacks the resource.

@@ -68,6 +68,9 @@ func (m *merger) listEntryChanges() (changes []EntryChange) {
 			changes = append(changes, EntryChange{Action: action, Key: m.Key, Resource: name, IsPending: !isOwn})
 		}
 	}
+	for _, name := range m.pinnedNames {
+		changes = append(changes, EntryChange{Action: ActionUpdate, Key: m.Key, Resource: name})
+	}
 	return changes
 }
 

@@ -19,9 +19,10 @@ func (m *merger) isPatientList() bool { return strings.HasPrefix(m.Key, "Patient
 func (m *merger) isIncluded(name fhir.Name) bool { return name.IsMedication() && m.isPatientList() }
 
 // mergeMedications includes the Medications that the source's entries reference, and removes the others.
-func (m *merger) mergeMedications() {
+// It returns the required targets that the list cannot have.
+func (m *merger) mergeMedications() (missingTargets []string) {
 	if !m.isPatientList() {
-		return
+		return nil
 	}
 	for _, name := range m.StaleMedications {
 		m.recordMedication(name, m.FindMedication(name))
@@ -37,10 +38,6 @@ func (m *merger) mergeMedications() {
 		}
 		return m.entries.removed[entry] || name.IsMedication()
 	}))
-	slices.Sort(search.missing)
-	for _, target := range slices.Compact(search.missing) {
-		m.reportCondition(Conflict{Resource: target, Reason: ReasonIncompleteResource, Detail: DetailMissingMedication})
-	}
 	// An import that changes nothing else leaves a Medication whose prescription a client has deleted.
 	removesUnreferenced := m.result.IsChanged
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
@@ -66,6 +63,18 @@ func (m *merger) mergeMedications() {
 			m.removeUneditedMedication(name) // the merge may have shown that it has no edit
 		}
 	}
+	slices.Sort(search.missing)
+	return slices.Compact(search.missing)
+}
+
+// isUnreferenced reports whether no entry references target, which is the name of a Medication or the text of a reference.
+func (m *merger) isUnreferenced(target string) bool {
+	isTarget := func(reference fhir.MedicationReference) bool {
+		return string(reference.Target) == target || reference.Text == target
+	}
+	return !slices.ContainsFunc(m.bundle.Entries, func(entry *fhir.Entry) bool {
+		return !m.entries.removed[entry] && slices.ContainsFunc(fhir.ListMedicationReferences(entry.GetResource()), isTarget)
+	})
 }
 
 func (m *merger) removeUneditedMedication(name fhir.Name) {

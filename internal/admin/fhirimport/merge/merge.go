@@ -56,6 +56,8 @@ type Source struct {
 	ConfirmsLedger   bool // an operator says that a restored Ledger has had every import again
 	IsUndo           bool
 	UndoneRun        int64 // the number of the run that an undo reverts
+	// ListWithheldVersions is Ledger.ListWithheldVersions of a Medication's own record. It may be nil.
+	ListWithheldVersions func(fhir.Name) []Statement
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.
@@ -139,6 +141,8 @@ type merger struct {
 	changes    map[fhir.Name]Change // after recordChanges, only those that state the source's newest version
 	bases      map[fhir.Name]fhir.Digest
 	rewrites   map[fhir.Name]rewrite
+	// pinnedNames are those of the pinned entries that are not the source's, and so have no element in rewrites.
+	pinnedNames []fhir.Name
 	// mayHideDeletions means that a client may have removed resources of the source that have no base.
 	mayHideDeletions      bool
 	changesIncompleteMark bool
@@ -227,8 +231,13 @@ func (m *merger) mergeRows() {
 			m.mergeRow(name)
 		}
 	}
-	m.mergeMedications()
-	m.pinMedications()
+	missingTargets := m.mergeMedications()
+	if m.pinMedications() {
+		missingTargets = slices.DeleteFunc(missingTargets, m.isUnreferenced)
+	}
+	for _, target := range missingTargets {
+		m.reportCondition(Conflict{Resource: target, Reason: ReasonIncompleteResource, Detail: DetailMissingMedication})
+	}
 	m.checkMedicationVersions()
 	m.checkMergedPatients()
 	m.checkRemovedPatient()

@@ -99,6 +99,8 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && !isVersion(stored, base) &&
 		(stored.Meta == base.Meta || fhir.HasSameLabels(entry.GetResource(), change.Text))
 	switch {
+	case m.releasesPin(entry, change, isStated):
+		m.applyChange(entry, change)
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.setRetracted(entry == nil) })
 		m.applyChange(entry, change)

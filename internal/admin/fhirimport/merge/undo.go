@@ -118,7 +118,7 @@ func (m *merger) revertEntry(step Step) {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
 		isEdited := !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest)
-		isPinned := entry != nil && derivePinnedBase(entry) == step.NextBase
+		isPinned := isUneditedPin(entry, step.NextBase)
 		if isEdited && m.isRevertedFurther(entry, step) {
 			return
 		}
@@ -133,6 +133,10 @@ func (m *merger) revertEntry(step Step) {
 			change = newStoredChange(step.Name, fhir.ParseDescription(text).Digest, text)
 		}
 		m.applyChange(entry, change)
+		if record, isRewritten := m.rewrites[step.Name]; isRewritten {
+			record.revertedRun = step.RunNumber
+			m.rewrites[step.Name] = record
+		}
 		if step.RemovedMembers != nil {
 			m.getMarkedEntry(step.Name).SetOtherMembers(step.RemovedMembers)
 			m.provenance.IsImported = false
