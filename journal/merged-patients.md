@@ -3,6 +3,7 @@
 **Problem.** A source merges two patients with `Patient.link`, and leaves an allergy with the replaced one. The survivor's search was empty ([s1client-merge](bugs/survivor-of-a-patient-merge-reads-as-empty.md)). If the source moved the allergy, the replaced patient's search was.
 
 **Rule.** Open `patient-merged` conflicts link charts, in both directions and transitively. A list of a linked chart is marked if another of those charts has entries of its type, or lacks some of the source's.
+The three types that the FHIR API writes are marked beside every other bound chart, because a clinician may add an allergy there at any time.
 
 - The marks precede the write of the conflict, and follow the merges of all lists other than Patients.
 - They belong to the patient that the source has bound to the marked chart, and are in that binding's `MarkedKeys`, like the marks of gaps. So restore tracks them, and no format changes.
@@ -10,9 +11,9 @@
 
 | Option | Why not |
 |---|---|
-| Mark all 69 lists of both charts. | The usual merge moves every resource to the survivor, whose true lists would then fail. It also leaves 69 empty records. |
+| Mark all 69 lists of both charts. | It takes 138 writes, and leaves most of them as empty records. |
 | Mark the `Patient`, and let the FHIR API check it. | Only empty searches read the `Patient`, and the record interfaces never do. |
 
-**Cost.** Each command of the source reads 70 keys of each linked chart while the conflict is open.
+**Cost.** Each command of the source reads 70 keys of each linked chart while the conflict is open. Until an operator resolves it, those three lists fail even if the source has moved every resource to the survivor.
 
-**Limit.** If a client or another source gives a linked chart its first entry of a type, the other charts get that mark with the source's next command.
+**Limit.** If another source or a record interface gives a linked chart its first entry of any other type, the other charts get that mark with the source's next command.

@@ -37,7 +37,6 @@ func TestSurvivorOfAnOpenPatientMergeHasNoEmptyList(t *testing.T) {
 			}
 			c.checkConflicts(next, patientMerged)
 			c.checkMark(formatKey(0), true)
-			c.checkMark(formatKey(1), false)
 			c.checkMark(formatKey(2), false)
 		}
 	}
@@ -75,8 +74,20 @@ func TestMarksOfAPatientMergeFollowTheEntries(t *testing.T) {
 	c.checkMark(formatKey(0), true)
 	c.checkMark(formatKey(2), true)
 
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), patientMerged, patientMerged)
-	c.checkMark(formatKey(0), false)
+	const goal = `{"resourceType":"Goal","id":"g","description":{"text":"walk"},"subject":{"reference":"Patient/%d"}}`
+	for _, owner := range []int{1, 0} {
+		c.checkConflicts(c.newImport("north", fmt.Sprintf(goal, owner)), patientMerged, patientMerged)
+		for chartID := range 3 {
+			c.checkMark(formatListKey(chartID, "Goal"), chartID != owner)
+		}
+	}
+}
+
+// A clinician may add an allergy to either chart before the next import.
+func TestMergedPatientsWithoutAllergiesHaveNoEmptyList(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatLinkedPatient(0, "replaces", 1), formatPatient(1, "A", 1940)), patientMerged)
+	c.checkMark(formatKey(0), true)
 	c.checkMark(formatKey(1), true)
 }
 

@@ -3,9 +3,7 @@ package fhirimport
 import (
 	"cmp"
 	"context"
-	"maps"
 	"path"
-	"slices"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -14,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/fhirapi"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -47,24 +46,42 @@ func (b *batch) markSplitCharts(ctx context.Context) error {
 	return nil
 }
 
-// markLinkedCharts marks, in each chart of one person, the lists of the types that another of those charts has.
+// markLinkedCharts marks, in each chart of one person, the lists of the types that another of those charts has or may get.
 func (s *bindingStage) markLinkedCharts(ctx context.Context, chartIDs []string) error {
 	s.split.mutex.Lock()
 	defer s.split.mutex.Unlock()
 	chartIDs = s.split.linkCharts(chartIDs)
-	chartsByType, err := s.findChartsByType(ctx, chartIDs)
+	typesByChart, err := s.findTypesByChart(ctx, chartIDs)
 	if err != nil {
 		return err
 	}
+	patientsByChart := map[string][]fhir.SourcePatient{}
 	for _, chartID := range chartIDs {
-		var keys []string
-		for _, resourceType := range slices.Sorted(maps.Keys(chartsByType)) {
-			if !slices.Equal(chartsByType[resourceType], []string{chartID}) {
-				keys = append(keys, chart.FormatKey(chartID, resourceType))
+		charts, _, err := bulk.ReadState[chartShard](ctx, s.store, formatChartShardKey(plan.GetShard(chartID)))
+		if err != nil {
+			return err
+		}
+		for _, member := range charts.Charts[chartID].Members {
+			if !member.IsFormer && member.Source == s.source.Name {
+				patientsByChart[chartID] = append(patientsByChart[chartID], member.Patient)
+				// A client may create an entry at any time.
+				typesByChart[chartID] = append(typesByChart[chartID], fhirapi.ListWritableTypes()...)
 			}
 		}
-		if err := s.markChartLists(ctx, chartID, keys); err != nil {
-			return err
+	}
+	for _, chartID := range chartIDs {
+		var keys []string
+		for otherID, types := range typesByChart {
+			for _, resourceType := range types {
+				if otherID != chartID {
+					keys = append(keys, chart.FormatKey(chartID, resourceType))
+				}
+			}
+		}
+		for _, patient := range patientsByChart[chartID] {
+			if err := s.markSplitLists(ctx, patient, mergeKeys(keys, nil)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -82,41 +99,35 @@ func (c *splitCharts) linkCharts(chartIDs []string) []string {
 	return linkedIDs
 }
 
-// findChartsByType returns, for each type other than Patient, those of chartIDs that have or lack entries of it.
-func (r *importRun) findChartsByType(ctx context.Context, chartIDs []string) (map[string][]string, error) {
+// findTypesByChart returns, for each of chartIDs, the types other than Patient of which it has or lacks entries.
+func (r *importRun) findTypesByChart(ctx context.Context, chartIDs []string) (map[string][]string, error) {
 	var mutex sync.Mutex
-	chartsByType := map[string][]string{}
+	typesByChart := map[string][]string{}
 	err := r.visitChartLists(ctx, chartIDs, func(_ context.Context, key string, list records.Record) error {
 		lacksEntries := provenance.Decode(bulk.GetPlaintext(list)).IsIncomplete(r.source.Name)
 		if !chart.IsPatientKey(key) && (lacksEntries || chart.HasEntries(list.Value)) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			chartsByType[path.Base(key)] = append(chartsByType[path.Base(key)], chart.ParsePatientID(key))
+			chartID := chart.ParsePatientID(key)
+			typesByChart[chartID] = append(typesByChart[chartID], path.Base(key))
 		}
 		return nil
 	})
-	return chartsByType, err
+	return typesByChart, err
 }
 
-// markChartLists marks keys, which belong to the chart with chartID, for each patient that the source has bound to it.
-func (s *bindingStage) markChartLists(ctx context.Context, chartID string, keys []string) error {
+// markSplitLists marks keys, which are sorted and belong to the chart of owner.
+func (s *bindingStage) markSplitLists(ctx context.Context, owner fhir.SourcePatient, keys []string) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	charts, _, err := bulk.ReadState[chartShard](ctx, s.store, formatChartShardKey(plan.GetShard(chartID)))
-	for _, member := range charts.Charts[chartID].Members {
-		if err != nil || member.IsFormer || member.Source != s.source.Name {
-			continue
+	s.split.incompleteKeys[owner] = keys
+	shard := plan.GetPatientShard(owner)
+	s.addShard(&s.gapShards, shard)
+	return s.writeShardMarks(ctx, shard, false, func(patient fhir.SourcePatient, _ identity.Binding) []string {
+		if patient != owner {
+			return nil
 		}
-		s.split.incompleteKeys[member.Patient] = keys
-		shard := plan.GetPatientShard(member.Patient)
-		s.addShard(&s.gapShards, shard)
-		err = s.writeShardMarks(ctx, shard, false, func(patient fhir.SourcePatient, _ identity.Binding) []string {
-			if patient != member.Patient {
-				return nil
-			}
-			return keys
-		})
-	}
-	return err
+		return keys
+	})
 }
