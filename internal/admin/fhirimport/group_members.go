@@ -15,10 +15,12 @@ import (
 
 // groupMembers is what one command knows about the Group of its export. bindingStage.stageMutex guards it.
 type groupMembers struct {
-	claims      map[chartPatient]bool // of the export; true if the patient was bound before
-	removed     map[chartPatient]bool // the patients whose Patient resources the source has removed
-	newPatients map[fhir.SourcePatient]bool
-	types       []string // that the lists of newPatients may lack
+	claims  map[chartPatient]bool // of the export; true if the patient was bound before
+	removed map[chartPatient]bool // the patients whose Patient resources the source has removed
+	// chartsWithResources has the IDs of the charts in which the source has a resource. It is nil if the source exports Patients.
+	chartsWithResources map[string]bool
+	newPatients         map[fhir.SourcePatient]bool
+	types               []string // that the lists of newPatients may lack
 }
 
 // chartPatient is one of the source's patients in one chart.
@@ -36,10 +38,15 @@ func (r *importRun) newGroupMembers() *groupMembers {
 	imported := r.state.getCoverage(r.state.Runs)
 	types := slices.AppendSeq(r.listCoveredTypes(imported), maps.Keys(imported))
 	slices.Sort(types)
+	var chartsWithResources map[string]bool
+	if imported["Patient"] == nil {
+		chartsWithResources = map[string]bool{}
+	}
 	return &groupMembers{
-		claims:      map[chartPatient]bool{},
-		removed:     map[chartPatient]bool{},
-		newPatients: map[fhir.SourcePatient]bool{},
+		chartsWithResources: chartsWithResources,
+		claims:              map[chartPatient]bool{},
+		removed:             map[chartPatient]bool{},
+		newPatients:         map[fhir.SourcePatient]bool{},
 		types: slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
 			return !fhir.MayHavePatient(resourceType) || resourceType == "Patient"
 		}),
@@ -56,13 +63,20 @@ func (s *bindingStage) addGroupClaim(current *patientCase, base identity.Binding
 	s.group.claims[chartPatient{current.patient, current.claim.ChartID}] = base.ChartID != ""
 }
 
-// addRemovedMembers notes the patients whose Patient resources have left the list with key.
+// addRemovedMembers notes the patients whose Patient resources have left the list with key, and the charts that
+// still have resources.
 func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
-	if s.group == nil || !chart.IsPatientKey(key) {
+	if s.group == nil {
 		return
 	}
 	s.stageMutex.Lock()
 	defer s.stageMutex.Unlock()
+	if s.group.chartsWithResources != nil && ledger.HasResources() {
+		s.group.chartsWithResources[chart.ParsePatientID(key)] = true
+	}
+	if !chart.IsPatientKey(key) {
+		return
+	}
 	for name, row := range ledger.Rows {
 		if row.IsRemovedAtSource() {
 			sourceID := fhir.Reference{Name: name}.GetID()
@@ -77,7 +91,8 @@ func (s *bindingStage) findNewMembers() {
 		return
 	}
 	for claim, wasBound := range s.group.claims {
-		if !wasBound || s.group.removed[claim] {
+		mayHaveLeft := s.group.chartsWithResources != nil && !s.group.chartsWithResources[claim.chartID]
+		if !wasBound || s.group.removed[claim] || mayHaveLeft {
 			s.group.newPatients[claim.patient] = true
 			s.addShard(&s.gapShards, plan.GetPatientShard(claim.patient))
 		}

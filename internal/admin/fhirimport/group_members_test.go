@@ -49,3 +49,23 @@ func TestPatientWhoJoinsAGroupHasAGapUntilACompleteExport(t *testing.T) {
 		}
 	}
 }
+
+// import-gaps: the source exports no Patient, so only its entries show who is in the Group.
+func TestPatientWhoReturnsToAGroupWithoutPatientsHasAGap(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	newImport := func(day int, isComplete bool, lines ...string) testImport {
+		next := c.newGroupImport(day, isComplete, lines...)
+		next.input.RequestedTypes = []string{allergyType}
+		return next
+	}
+	latex, penicillin := formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "penicillin")
+	egg, soy := formatAllergy("c", 0, "egg"), formatAllergy("d", 1, "soy")
+	c.checkConflicts(newImport(1, true, latex, penicillin))
+	c.checkConflicts(newImport(2, true, latex))
+	c.checkConflicts(newImport(3, false, egg, soy), merge.ReasonOutOfDate)
+	c.checkMark(formatKey(0), false)
+	c.checkMark(formatKey(1), true)
+	c.checkConflicts(newImport(4, true, latex, penicillin, egg, soy))
+	c.checkMark(formatKey(1), false)
+}

@@ -142,6 +142,18 @@ func hasUnresolvedPatient(resourceType string, members rawjson.Object) bool {
 	})
 }
 
+// hasUntypedParticipant reports whether a participant has no type and only a URN, an identifier or a display.
+// That may be a patient.
+func hasUntypedParticipant(resourceType string, members rawjson.Object) bool {
+	isUntyped := func(element rawjson.Object) bool {
+		text := element.GetString("reference")
+		return element.GetString("type") == "" && (text == "" || strings.HasPrefix(text, "urn:"))
+	}
+	return slices.ContainsFunc(participantPaths[resourceType], func(path string) bool {
+		return slices.ContainsFunc(collectElements(members, path), isUntyped)
+	})
+}
+
 // collectReferences returns the member reference, or "", of each element at path.
 func collectReferences(members rawjson.Object, path string) (texts []string) {
 	for _, element := range collectElements(members, path) {

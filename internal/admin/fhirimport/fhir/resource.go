@@ -105,7 +105,9 @@ type Resource struct {
 	IsExcluded  bool // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
 	// IsIncomplete means that the resource lacks content or a resolvable patient, so no list may take this version.
 	IsIncomplete bool
-	Patients     []string // for each of Keys, the source's ID of the patient that puts the resource there
+	// MayHaveOtherPatients means that Keys may lack a participant, so the resource is no reason to remove an entry.
+	MayHaveOtherPatients bool
+	Patients             []string // for each of Keys, the source's ID of the patient that puts the resource there
 
 	inputHash uint64   // of the content before any reference was rewritten
 	baseURLs  []string // of the references that import follows; empty for a relative one
@@ -177,6 +179,7 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 		return Resource{}, err
 	}
 	resource.IsIncomplete = resource.IsIncomplete || (mayBeListed && hasUnresolvedPatient(resourceType, members))
+	resource.MayHaveOtherPatients = hasUntypedParticipant(resourceType, members)
 	resource.inputHash = binary.BigEndian.Uint64(digest.Content[:])
 	if err := checkCompleteness(resourceType, members, mayBeListed); err != nil {
 		return Resource{}, err

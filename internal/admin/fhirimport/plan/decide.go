@@ -104,6 +104,10 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	if decision.order == order.Older {
 		p.comparison.OutdatedCount++
 	}
+	isLeft := func(key string) bool { return !slices.Contains(decision.keys, key) }
+	if decision.flags&flagMayHaveOtherPatients != 0 && slices.ContainsFunc(group.listedKeys, isLeft) {
+		decision.flags |= flagIncomplete
+	}
 	if decision.flags&flagIncomplete != 0 && decision.order != order.Older {
 		return p.addIncompleteVersion(group, decision)
 	}

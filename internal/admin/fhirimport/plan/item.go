@@ -28,10 +28,11 @@ const (
 type itemFlags uint8
 
 const (
-	flagLegacy     itemFlags = 1 << iota // see merge.Row
-	flagListed                           // a removal of this row's resource would remove an entry
-	flagExcluded                         // see fhir.Resource.IsExcluded
-	flagIncomplete                       // see fhir.Resource.IsIncomplete; a decision has it only in the resource's own lists
+	flagLegacy               itemFlags = 1 << iota // see merge.Row
+	flagListed                                     // a removal of this row's resource would remove an entry
+	flagExcluded                                   // see fhir.Resource.IsExcluded
+	flagIncomplete                                 // see fhir.Resource.IsIncomplete; a decision has it only in the resource's own lists
+	flagMayHaveOtherPatients                       // see fhir.Resource.MayHaveOtherPatients
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.

@@ -185,6 +185,8 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		named.flags |= flagIncomplete
 		p.Summary.IncompleteCount++
 		listKeys = nil // decideResource gives those lists a conflict
+	} else if resource.MayHaveOtherPatients {
+		named.flags |= flagMayHaveOtherPatients
 	}
 	for index, key := range listKeys {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
