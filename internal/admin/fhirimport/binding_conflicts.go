@@ -22,7 +22,7 @@ var ErrConfirmation = errors.New("cannot confirm the identity, so no list was wr
 // objectionDetails has the Detail of the conflict for each objection.
 var objectionDetails = map[identity.Objection]string{
 	identity.Moved:         "the patient is bound to another chart",
-	identity.Unproven:      "a name or a birth date is missing on one side, so the persons cannot be compared",
+	identity.Unproven:      "a given name or a birth date is missing, or the gender, multipleBirth or identifiers differ",
 	identity.OtherPerson:   "the chart has or had a person with another name or birth date",
 	identity.OtherPatient:  "another patient of this source is bound to the chart, or still has entries in it",
 	identity.ChangedPerson: "the source has exported another name or birth date for this patient",

@@ -32,7 +32,8 @@ func TestImportCommand(t *testing.T) {
 	r.WriteFile("south", formatAllergy("a", 1, "penicillin"))
 	r.WriteFile("south.csv", "source_id,patient_id", "1,0")
 	r.CheckCommand("import --source south south", 1, "--patient-map or --shared-patient-ids")
-	r.CheckCommand("import --source south --patient-map south.csv --complete south", 0, "1 added")
+	r.CheckCommand("import --source south --patient-map south.csv --complete --conflicts unproven south", 6, "0 added")
+	r.CheckCommand("import --source south --patient-map south.csv --complete --confirm-identity unproven south", 0, "1 added")
 	c.CheckLists("peanut penicillin", "latex soy")
 
 	r.WriteFile("second", formatAllergy("a", 2, "peanut"), formatAllergy("b", 1, "rubber"))

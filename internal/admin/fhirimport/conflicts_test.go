@@ -252,8 +252,8 @@ func TestPatientMergeIsAConflictUntilItIsAccepted(t *testing.T) {
 		formatAllergy("a", 7, "egg"),
 		formatAllergy("b", 8, "soy"),
 	)
-	c.checkConflicts(c.addPatientMap(south, "7,1,8", "8,1"))
-	c.CheckLists("", "egg latex soy")
+	c.checkConflicts(c.addPatientMap(south, "7,4,8", "8,4"))
+	c.CheckLists("", "latex", "", "", "egg soy")
 }
 
 func TestTwoPeopleUnderOneIDAreAConflict(t *testing.T) {

@@ -37,9 +37,7 @@ func TestTypeThatNoSourceHasExportedIsNoAnswer(t *testing.T) {
 			return next
 		},
 		"other source": func(c *testCluster) testImport {
-			next := c.newImport("south", patient, formatAllergy("a", 1, "soy")).markComplete()
-			next.SharesPatientIDs = true
-			return next
+			return c.newImport("south", patient, formatAllergy("a", 1, "soy")).markComplete().sharePatientIDs()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -87,10 +87,42 @@ func TestKnownBugLostLineOfAnUncountedFileIsNotNoticed(t *testing.T) {
 }
 
 // 0.6 listed-2: south's patient 7 is not north's patient 0, but a correct map would look the same.
-func TestKnownBugWrongMapIsUnnoticedWithoutEvidence(t *testing.T) {
+func TestKnownBugWrongMapIsUnnoticedForEqualDescriptions(t *testing.T) {
 	knownbug.ExpectFailure(t, "0.6 listed-2", `patient 0 has "latex soy", expected "latex"`, func(t *testing.T) {
 		c := newMemoryCluster(t)
-		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
-		c.checkListsUnlessReported(c.addPatientMap(c.newImport("south", formatAllergy("b", 7, "soy")), "7,0"), "latex")
+		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
+		south := c.newImport("south", formatPatient(7, "A", 1940), formatAllergy("b", 7, "soy"))
+		c.checkListsUnlessReported(c.addPatientMap(south, "7,0"), "latex")
+	})
+}
+
+// 0.6 listed-26: the rename precedes bindings, so its undo has no revision of the binding to return to.
+func TestKnownBugUndoneRenameOfAnEarlierReleaseNeedsAConfirmation(t *testing.T) {
+	knownbug.ExpectFailure(t, "0.6 listed-26", `the conflicts are \["changed-person"\]`, func(t *testing.T) {
+		runner := &historyRunner{
+			testCluster: newNamedCluster(t, "first"),
+			setups:      readHistories(t, "testdata/bindings/setups.txt"),
+			imports:     map[string]testImport{},
+		}
+		runner.runLines([]string{
+			"use chart of A", "north 0=B confirm=dry-run", "drop-bindings", "north 0:soy", "north undo 3", "north undo 2",
+			"north 0=A 0:latex",
+		})
+	})
+}
+
+// import-gaps: earlier releases imported resources of every type that has a subject.
+func TestKnownBugListingOmitsAnEarlierListOfATypeOutsideR4(t *testing.T) {
+	knownbug.ExpectFailure(t, "import-gaps", `the listing lacks`, func(t *testing.T) {
+		const key = "Patient/0/ProcedureRequest"
+		c := startCluster(t, 1)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
+		_, err := c.Client.Put(t.Context(), key, []byte(`{"resourceType":"Bundle","type":"collection","entry":[`+
+			`{"fullUrl":"https://maskstore.invalid/north/ProcedureRequest/a",`+
+			`"resource":{"resourceType":"ProcedureRequest","id":"a","subject":{"reference":"Patient/0"}}}]}`))
+		requireNoError(t, err)
+		if listing, err := c.Client.ListChart(t.Context(), "0"); err == nil && len(listing.Records) < 2 {
+			t.Errorf("the listing lacks %s, expected that record or an error", key)
+		}
 	})
 }

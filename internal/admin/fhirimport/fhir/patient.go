@@ -15,6 +15,15 @@ type Demographics struct {
 	Names      []HumanName
 	BirthDate  string
 	BirthOrder int // multipleBirthInteger, or 0
+	// IsMultipleBirth is nil if multipleBirth leaves that open.
+	IsMultipleBirth *bool
+	Gender          string
+	Identifiers     []Identifier // those that have a system and a value, and are neither old nor temporary
+}
+
+// Identifier is an element of Patient.identifier.
+type Identifier struct {
+	System, Value string
 }
 
 // HumanName is an element of Patient.name. Given is its first given name.
@@ -32,6 +41,20 @@ func ParseDemographics(patient []byte) Demographics {
 	members := rawjson.SplitObject(patient)
 	demographics := Demographics{BirthDate: members.GetString("birthDate")}
 	demographics.BirthOrder, _ = strconv.Atoi(string(members.GetValue("multipleBirthInteger")))
+	if isMultiple, err := strconv.ParseBool(string(members.GetValue("multipleBirthBoolean"))); err == nil {
+		demographics.IsMultipleBirth = &isMultiple
+	} else if demographics.BirthOrder > 1 { // some systems number a single birth too
+		demographics.IsMultipleBirth = new(true)
+	}
+	demographics.Gender = members.GetString("gender")
+	for _, element := range rawjson.SplitArray(members.GetValue("identifier")) {
+		object := rawjson.SplitObject(element)
+		identifier := Identifier{System: object.GetString("system"), Value: object.GetString("value")}
+		isCurrent := object.GetString("use") != "old" && object.GetString("use") != "temp"
+		if isCurrent && identifier.System != "" && identifier.Value != "" {
+			demographics.Identifiers = append(demographics.Identifiers, identifier)
+		}
+	}
 	for _, element := range rawjson.SplitArray(members.GetValue("name")) {
 		name := rawjson.SplitObject(element)
 		given := append(rawjson.SplitArray(name.GetValue("given")), nil, nil) // an absent name decodes as ""

@@ -25,6 +25,11 @@ type Person struct {
 	SecondInitialHashes []uint64 // of the second given names; sorted
 	SecondNameHashes    []uint64 // of those that are more than an initial; sorted
 	BirthOrder          int      // in a multiple birth, or 0
+
+	// The following only decide whether a match suffices for a new binding; see provesIdentity.
+	HasGivenNames    bool     // each of NameHashes is that of a name for which hasGivenName is true
+	Traits           uint8    // the bits of genderTraits and birthTraits that any description has had
+	IdentifierHashes []uint64 // sorted
 }
 
 // maxNameCount bounds Person.NameHashes.
@@ -54,7 +59,11 @@ var placeholderNames = []string{
 // ParsePerson returns the Person of a Patient resource, which must be valid JSON.
 func ParsePerson(patient []byte) Person {
 	demographics := fhir.ParseDemographics(patient)
-	person := Person{BirthOrder: demographics.BirthOrder}
+	person := Person{
+		BirthOrder:       demographics.BirthOrder,
+		Traits:           encodeTraits(demographics),
+		IdentifierHashes: hashIdentifiers(demographics.Identifiers),
+	}
 	if date := demographics.BirthDate; date >= minBirthDate && date < maxBirthDate && date != unixEpochDate {
 		person.BirthDateHash = xxh3.HashString(date)
 	}
@@ -112,6 +121,7 @@ func describeName(name fhir.HumanName, letters string) Person {
 	person := Person{
 		NameHashes:         []uint64{xxh3.HashString(letters)},
 		HasOnlyFamilyNames: !isPersonalName(name),
+		HasGivenNames:      hasGivenName(name),
 	}
 	second := []rune(strings.Join(splitWords(name.SecondGiven), ""))
 	if len(second) > 0 {
@@ -219,6 +229,9 @@ func (p Person) addEvidence(other Person) Person {
 		SecondInitialHashes: mergeHashes(p.SecondInitialHashes, other.SecondInitialHashes),
 		SecondNameHashes:    mergeHashes(p.SecondNameHashes, other.SecondNameHashes),
 		BirthOrder:          cmp.Or(p.BirthOrder, other.BirthOrder),
+		HasGivenNames:       len(nameHashes) > 0 && slices.Equal(nameHashes, mergeHashes(p.listGivenNameHashes(), other.listGivenNameHashes())),
+		Traits:              p.Traits | other.Traits,
+		IdentifierHashes:    limitIdentifiers(mergeHashes(p.IdentifierHashes, other.IdentifierHashes)),
 	}
 }
 

@@ -1,0 +1,111 @@
+package identity
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+)
+
+// This file decides whether two descriptions suffice to give a patient a chart. See journal/evidence-of-identity.md.
+
+// The bits of Person.Traits, which are stored.
+const (
+	traitFemale uint8 = 1 << iota
+	traitMale
+	traitSingleBirth
+	traitMultipleBirth
+
+	genderTraits = traitFemale | traitMale
+	birthTraits  = traitSingleBirth | traitMultipleBirth
+)
+
+const (
+	// maxIdentifierCount bounds Person.IdentifierHashes, because thousands of persons share one record.
+	maxIdentifierCount = 6
+	// identifierValueBits is the number of the low bits of an identifier's hash that depend on its value.
+	identifierValueBits = 32
+)
+
+func encodeTraits(demographics fhir.Demographics) (traits uint8) {
+	switch demographics.Gender {
+	case "female":
+		traits = traitFemale
+	case "male":
+		traits = traitMale
+	}
+	switch {
+	case demographics.IsMultipleBirth == nil:
+	case *demographics.IsMultipleBirth:
+		traits |= traitMultipleBirth
+	default:
+		traits |= traitSingleBirth
+	}
+	return traits
+}
+
+// hashIdentifiers returns Person.IdentifierHashes. Letter case and punctuation of a value make no difference.
+func hashIdentifiers(identifiers []fhir.Identifier) (hashes []uint64) {
+	for _, identifier := range identifiers {
+		value := strings.Join(splitWords(identifier.Value), "")
+		hashes = append(hashes, xxh3.HashString(identifier.System)<<identifierValueBits|xxh3.HashString(value)>>identifierValueBits)
+	}
+	return limitIdentifiers(mergeHashes(hashes, nil))
+}
+
+func limitIdentifiers(hashes []uint64) []uint64 { return hashes[:min(len(hashes), maxIdentifierCount)] }
+
+// hasGivenName reports whether the source has said which part of name is a given name: by the member given, or by
+// the comma of a text such as "Byron, Ada".
+func hasGivenName(name fhir.HumanName) bool {
+	_, afterComma, _ := strings.Cut(name.Text, ",")
+	ignoredWords := slices.Concat(titleWords, splitWords(name.Affixes))
+	return slices.ContainsFunc(splitWords(cmp.Or(name.Given, afterComma)), func(word string) bool {
+		return !slices.Contains(ignoredWords, word)
+	})
+}
+
+// listGivenNameHashes returns those of NameHashes that are known to include a given name.
+func (p Person) listGivenNameHashes() []uint64 {
+	if !p.HasGivenNames {
+		return nil
+	}
+	return p.NameHashes
+}
+
+// provesIdentity is Matches, and also requires that nothing else tells the two apart, and that the name is known to
+// be more than twins share. The words alone cannot show that, so it takes hasGivenName or a common identifier.
+func (p Person) provesIdentity(other Person) bool {
+	isPersonal := p.HasGivenNames || other.HasGivenNames || p.sharesIdentifierBits(other, 0)
+	return p.Matches(other) && isPersonal && !p.differsInDetails(other)
+}
+
+// differsInDetails reports whether p and other have different genders, disagree about a multiple birth, or have
+// identifiers of one system and none in common. A source may correct those, so they never block a known person.
+func (p Person) differsInDetails(other Person) bool {
+	differsIn := func(mask uint8) bool {
+		return p.Traits&mask != 0 && other.Traits&mask != 0 && p.Traits&other.Traits&mask == 0
+	}
+	hasOtherIdentifiers := p.sharesIdentifierBits(other, identifierValueBits) && !p.sharesIdentifierBits(other, 0)
+	return differsIn(genderTraits) || differsIn(birthTraits) || hasOtherIdentifiers
+}
+
+// sharesIdentifierBits reports whether p and other have an identifier's hash in common, apart from its low ignoredBits.
+func (p Person) sharesIdentifierBits(other Person, ignoredBits int) bool {
+	return slices.ContainsFunc(p.IdentifierHashes, func(own uint64) bool {
+		return slices.ContainsFunc(other.IdentifierHashes, func(hash uint64) bool { return own>>ignoredBits == hash>>ignoredBits })
+	})
+}
+
+// joinsUnknownPerson reports whether another source has bound a patient to the claimed chart, which has no person, and
+// only a patient map says that the applicant is the same one. Sources that use the chart's own ID need no map.
+func (c *Chart) joinsUnknownPerson(request Request) bool {
+	ownID := fhir.HashPatientID(request.ClaimedChartID)
+	return slices.ContainsFunc(c.Members, func(member Member) bool {
+		isMapped := member.Patient != ownID || request.Patient != ownID
+		return !member.IsFormer && member.SameAs == 0 && member.isOfOtherSource(request.Source) && isMapped
+	})
+}

@@ -1,0 +1,84 @@
+package fhirimport
+
+import (
+	"fmt"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+)
+
+// s1fhir-10 and 0.6 listed-2: both patients have one birth date, and the map gives them one chart.
+func TestSecondSourceJoinsAChartOnlyOnAgreeingEvidence(t *testing.T) {
+	t.Parallel()
+	const (
+		fullName   = `"name":[{"family":"García López","given":["Ana"]}]`
+		textName   = `"name":[{"text":"García López"}]`
+		withTitle  = `"name":[{"family":"Byron","text":"Capt Byron"}]`
+		twoNames   = `"name":[{"text":"García López"},{"family":"García López","given":[%q]}]`
+		identifier = `,"identifier":[{"system":%q,"value":%q}]`
+	)
+	firstID, secondID := fmt.Sprintf(identifier, "urn:a", "1-2"), fmt.Sprintf(identifier, "urn:a", "3")
+	for _, test := range []struct {
+		north, south string
+		isMatch      bool
+	}{
+		{textName, textName, false},
+		{`"name":[{"text":"García López, Twin"}]`, `"name":[{"text":"García López, Twin"}]`, false},
+		{withTitle, withTitle, false},
+		{fmt.Sprintf(twoNames, "Ana"), fmt.Sprintf(twoNames, "Eva"), false},
+		{fullName + `,"gender":"female"`, fullName + `,"gender":"male"`, false},
+		{fullName + `,"multipleBirthBoolean":false`, fullName + `,"multipleBirthInteger":2`, false},
+		{fullName + firstID, fullName + secondID, false},
+		{fullName, `"name":[{"text":"Ana García López"}]`, true},
+		{`"name":[{"text":"García López, Ana"}]`, `"name":[{"text":"Ana García López"}]`, true},
+		{textName + firstID, textName + fmt.Sprintf(identifier, "urn:a", "12"), true},
+		{fullName + firstID, fullName + fmt.Sprintf(identifier, "urn:b", "3"), true},
+		{fullName + `,"gender":"female"`, fullName + `,"gender":"unknown"`, true},
+	} {
+		t.Run(test.north+" "+test.south, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("north", formatTwin(0, test.north), formatAllergy("a", 0, "latex")))
+			south := c.addPatientMap(c.newImport("south", formatTwin(7, test.south), formatAllergy("b", 7, "soy")), "7,0")
+			if !test.isMatch {
+				conflicts := c.checkConflicts(south, merge.ReasonIdentity)
+				c.CheckLists("latex")
+				south = south.resolveConflicts(merge.ConfirmIdentity, conflicts...)
+			}
+			c.checkConflicts(south)
+			c.CheckLists("latex soy")
+		})
+	}
+}
+
+func formatTwin(id int, members string) string {
+	return fmt.Sprintf(`{"resourceType":"Patient","id":"%d","birthDate":"2026-05-06",%s}`, id, members)
+}
+
+func TestFirstPatientOfABoundSourceIsCompared(t *testing.T) {
+	const format = `"name":[{"given":["Sam"],"family":"Lee"}],"gender":%q`
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatAllergy("b", 0, "soy")))
+	c.checkConflicts(c.newSharedImport(formatTwin(0, fmt.Sprintf(format, "male"))))
+	c.checkConflicts(c.newImport("south", formatTwin(0, fmt.Sprintf(format, "female"))), merge.ReasonIdentity)
+}
+
+func TestSourceMayCorrectTheGenderAndIdentifiersOfItsBoundPatient(t *testing.T) {
+	const format = `"name":[{"text":"Ada Byron"}],"gender":%q,"identifier":[{"system":"urn:a","value":%[1]q}]`
+	c := newMemoryCluster(t)
+	for _, gender := range []string{"male", "female"} {
+		c.checkConflicts(c.newImport("north", formatTwin(0, fmt.Sprintf(format, gender)), formatAllergy("a", 0, gender)))
+		c.CheckLists(gender)
+	}
+}
+
+// 0.6 listed-2
+func TestMappedPatientJoinsNoChartWithoutAPerson(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	south := c.addPatientMap(c.newImport("south", formatPatient(7, "A", 1940), formatAllergy("b", 7, "soy")), "7,0")
+	c.checkConflicts(south, merge.ReasonIdentity)
+	c.CheckLists("latex")
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
+	c.checkConflicts(south)
+	c.CheckLists("latex soy")
+}

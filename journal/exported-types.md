@@ -1,0 +1,25 @@
+# An empty list is an answer only for an exported type
+
+**Problem.** A source that exported only Patients, or whose file of allergies was lost, gave every patient "no allergies" ([0.6 user-16](bugs/search-hides-what-it-cannot-see.md), [0.6 listed-5](bugs/lost-lines-without-a-count-are-not-noticed.md)).
+
+**Rules.**
+
+1. Before the FHIR API answers from a list without entries, it reads the state of each source in the chart's `Patient`. One of them must have a complete export of that type, or a period of it that begins at zero.
+   Undone runs do not count, and neither does an unfinished run other than the source's only one.
+2. Only a manifest without `_type` covers the types that have no file. Without a manifest, such a file may have been lost.
+3. Files without a manifest need `--complete`, `--since` or `--allow-gap` in a source's first import too.
+
+The state already has the periods, follows undos and is part of backups. So no format changes, and import writes nothing more.
+
+| Option | Why not |
+|---|---|
+| Each `Patient` names its sources' types. | A new type, and the undo of one, would rewrite every `Patient`. |
+| One record has the types of all sources. | A hospital that exports allergies would vouch for the patients of one that does not. |
+| Mark the lists of the other types. | That takes up to 69 writes for each patient. |
+| Refuse creates too. | A cluster whose clients keep a type could never begin a list. |
+
+**Cost.** A search of a list without entries takes one more read, or one for each source that lacks the type. All of a source's patients share that record, so such searches fail while its group is unavailable. The time was not measured.
+If clients or a source without Patients keep a type, an operator must run `import --empty-type` once for each source of Patients. Without a manifest, the first resource of a type needs `--type` in the earlier exports, or a complete export.
+
+**Limits.** A state that records no types counts as having all, so that an upgrade fails no search. That is the state of a source that only release 0.6.0 or an earlier one has imported, or whose exports were all misdated.
+The same holds for an absent state, and for a `Patient` that only clients have written. The record interfaces answer "not found" for an absent list, which is no statement about the patient.
