@@ -50,3 +50,12 @@ func TestParticipantOfAnUnknownTypeWithholdsNoOtherChange(t *testing.T) {
 		c.checkCodes("Patient/0/Appointment", code)
 	}
 }
+
+func TestSubjectMovesAResourceWhateverItsParticipants(t *testing.T) {
+	const format = `{"resourceType":"Communication","id":"a","code":"note","subject":{"reference":"Patient/%d"},"sender":{"display":"Ward 7"}}`
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0)))
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 1)))
+	c.checkCodes("Patient/0/Communication")
+	c.checkCodes("Patient/1/Communication", "note")
+}

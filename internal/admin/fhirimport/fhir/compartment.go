@@ -143,15 +143,15 @@ func hasUnresolvedPatient(resourceType string, members rawjson.Object) bool {
 }
 
 // hasUntypedParticipant reports whether a participant has no type and only a URN, an identifier or a display.
-// That may be a patient.
+// That may be a patient, who matters unless a subject decides the lists.
 func hasUntypedParticipant(resourceType string, members rawjson.Object) bool {
 	isUntyped := func(element rawjson.Object) bool {
 		text := element.GetString("reference")
 		return element.GetString("type") == "" && (text == "" || strings.HasPrefix(text, "urn:"))
 	}
-	return slices.ContainsFunc(participantPaths[resourceType], func(path string) bool {
-		return slices.ContainsFunc(collectElements(members, path), isUntyped)
-	})
+	hasUntyped := func(path string) bool { return slices.ContainsFunc(collectElements(members, path), isUntyped) }
+	hasMember := func(name string) bool { return len(members.CollectValues(name)) > 0 }
+	return slices.ContainsFunc(participantPaths[resourceType], hasUntyped) && !slices.ContainsFunc(subjectMembers, hasMember)
 }
 
 // collectReferences returns the member reference, or "", of each element at path.

@@ -177,15 +177,16 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		}
 	}
 	listKeys := resource.Keys
-	if resource.IsExcluded {
+	switch {
+	case resource.IsExcluded:
 		named.flags |= flagExcluded
 		p.Summary.ExcludedCount++
 		listKeys = nil // decideResource gives those lists a removal
-	} else if resource.IsIncomplete {
+	case resource.IsIncomplete:
 		named.flags |= flagIncomplete
 		p.Summary.IncompleteCount++
 		listKeys = nil // decideResource gives those lists a conflict
-	} else if resource.MayHaveOtherPatients {
+	case resource.MayHaveOtherPatients:
 		named.flags |= flagMayHaveOtherPatients
 	}
 	for index, key := range listKeys {
