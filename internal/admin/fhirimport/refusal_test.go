@@ -10,6 +10,19 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
+// Version 4.0.0 of the Bulk Data guide lets a server report omitted resources as a warning.
+func TestWarningAboutAFailureMakesAnExportPartial(t *testing.T) {
+	c := newMemoryCluster(t)
+	latex := formatAllergy("a", 0, "latex")
+	c.checkConflicts(c.newImport("north", latex, formatAllergy("b", 1, "penicillin")).markComplete())
+	const format = `{"resourceType":"OperationOutcome","issue":[{"severity":%q,"code":%q}]}`
+	for _, code := range []string{"processing", "exception", "forbidden"} {
+		c.checkRefusal(c.newImport("north", latex, fmt.Sprintf(format, "warning", code)).markComplete(), "the export is partial")
+	}
+	c.checkConflicts(c.newImport("north", latex, fmt.Sprintf(format, "information", "processing"), fmt.Sprintf(format, "warning", "not-supported")))
+	c.CheckLists("latex", "penicillin")
+}
+
 func TestPartialExportIsRefused(t *testing.T) {
 	c := newMemoryCluster(t)
 	latex := formatAllergy("a", 0, "latex")
