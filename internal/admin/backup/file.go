@@ -29,6 +29,7 @@ type Backup struct {
 	savedDeletions      keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
 	hasDamagedDeletions bool
 	hasLegacyHistory    bool          // see bulk.ShowsLegacyHistory
+	hasClientsList      bool          // a chart has a record that shows no import
 	erasures            bulk.Erasures // the value of bulk.ErasuresKey
 	hasPhase            [chart.PhaseCount]bool
 }
@@ -73,6 +74,7 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 		b.Summary.addRecord(record)
 		b.hasPhase[chart.GetWritePhase(record.Key, record.Value)] = true
 		b.hasLegacyHistory = b.hasLegacyHistory || bulk.ShowsLegacyHistory(record.Plaintext)
+		b.hasClientsList = b.hasClientsList || (chart.ParsePatientID(record.Key) != "" && len(record.Provenance) == 0)
 		if source, path := bulk.ParseStateKey(record.Key); path == bulk.SourceStatePath {
 			b.sourceStates[source] = record
 		}
@@ -95,6 +97,10 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 	}
 	return b, nil
 }
+
+// mayHideLegacyLists reports whether the backup may be of a cluster in which blind writes have replaced every list that
+// release 0.1.0 imported. Only that cluster's map would show it.
+func (b *Backup) mayHideLegacyLists() bool { return b.hasClientsList && len(b.sourceStates) == 0 }
 
 // formatID returns a text that distinguishes b from other backups. The cluster stores it, so its format must not change.
 func (b *Backup) formatID() string {

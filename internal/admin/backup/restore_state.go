@@ -57,7 +57,7 @@ func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
 		IsOwnBackup:      s.restorer.isOwnBackup(),
 		BackupTime:       s.source.Summary.StartedAt.UnixMicro(),
 		SourceStates:     s.source.sourceStates,
-		HasLegacyHistory: s.source.hasLegacyHistory,
+		HasLegacyHistory: s.source.hasLegacyHistory || (s.source.mayHideLegacyLists() && !s.restorer.isOwnBackup()),
 		FollowsRecovery:  s.restorer.followsRecovery(),
 		IsOutdated: func(current records.Record, record bulk.Record) bool {
 			return s.restorer.compareRecords(current, record, s.restorer.newProvenance(record), false).isOutdated

@@ -47,7 +47,7 @@ type Restore struct {
 	SourceStates map[string]Record // the backup's record with SourceStatePath of each source
 	// ConsistentSources are the sources whose ledgers in the backup are known to agree with its lists.
 	ConsistentSources []string
-	HasLegacyHistory  bool // ShowsLegacyHistory is true for a record of the backup
+	HasLegacyHistory  bool // ShowsLegacyHistory is true for a record of the backup, or blind writes may have erased that
 
 	// VisitRecords calls visit for each record that the process restores, and for all of import's own.
 	VisitRecords func(visit func(Record) error) error

@@ -7,6 +7,7 @@ import (
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 )
@@ -80,4 +81,24 @@ func TestFirstImportRevivesNoEntryThatABlindWriteRemoved(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.storeLegacyList(1, formatAllergy("b", 1, "soy"))
 	c.checkBlindlyEditedLegacyList(formatAllergy("b", 1, "soy"))
+}
+
+// KB15: the backup of a cluster whose lists of release 0.1.0 were all replaced blindly looks like this one.
+func TestFirstImportAfterAMoveRevivesNoEntryOfABlindlyWrittenList(t *testing.T) {
+	for _, hasLedger := range []bool{false, true} {
+		c, refuted := newMemoryCluster(t), formatAllergy("a", 0, "refuted")
+		if hasLedger {
+			c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")))
+		}
+		c.PutText(string(encodeEntries([]clientEntry{newClientEntry("x", "latex")}, false)))
+		c = restoreIntoNewCluster(t, c.beginBackup())
+		if hasLedger {
+			c.checkConflicts(c.newImport("north", refuted))
+		} else {
+			c.checkConflicts(c.newImport("north", refuted), unknownHistory)
+			c.CheckLists("latex")
+			c.resolveAll(merge.TakeSource)
+		}
+		c.checkCodes(formatKey(0), "latex", "refuted")
+	}
 }
