@@ -52,25 +52,26 @@ Seven cases pass. [The manual](../docs/guarantees.md#limits-of-the-fault-model) 
 - **The twin.** A request for `b`, which has the same bytes.
 - **Refusing both** means requiring `Maskstore-Key` on every request. The gateway [refuses only unencoded slashes](bugs/proxy-normalizes-key.md) from an evident proxy,
   which reveals a decoding one at its first key with a slash. A proxy that alters requests is a faulty part of the caller, and callers are trusted.
+- **Refusing such keys at creation** does not help: the gateway receives a write of `a//b` as one of `a/b`, and cannot refuse what it does not see. Requiring the header does help, but breaks every program that follows the manual of 0.6.0, also without a proxy.
 - **Test:** `TestKeyThatAProxyNormalizedIsNotAbsent`.
 
 ## KB14: an old export with later dates
 
-- **The case.** A source delivers an old state of an order, dated after the export that stopped it.
+- **The case.** A source delivers an old state of an order, dated after the export that stopped it. Its `meta.versionId` is absent or no lower integer, or its `meta.lastUpdated` is later too.
 - **The twin.** The order was resumed. The files, the manifest and all dates are equal.
 - **Refusing both** refuses every return to an earlier state, so a resumed prescription would stay stopped in the chart. The source is the only authority on the order of its own changes.
 - **Test:** `TestKnownBugLateAndMisdatedExportLooksNew`.
 
 ## KB12: an edit that only removes a trailing zero
 
-- **The case.** A clinician changes `0.50` to `0.5` in an imported entry. The source's next change replaces the entry without a conflict.
+- **The case.** A clinician changes `0.50` to `0.5` in an imported entry, with a write of the whole list or resource. A patch of that number is noticed. The source's next change replaces the entry without a conflict.
 - **The twin.** A JavaScript client parses the list and saves it, for an edit of another entry. It stores the same bytes for this one.
 - **Refusing both** withholds the source's changes, such as a stopped order, from every such entry in every list that a JavaScript client has saved. The number's value is the same in both.
 - **Test:** `TestKnownBugRemovedPrecisionIsNoEdit`.
 
 ## KB15: a removal from a list of release 0.1.0, of which no trace remains
 
-- **The case.** Release 0.1.0 imported a list, and kept no ledger. A client removed an entry with a blind write. The lists moved to a new cluster without any value of that release. The first import adds the entry again.
+- **The case.** Release 0.1.0 imported a list, and kept no ledger. A client removed an entry with a blind write. The lists moved to a new cluster without any value of that release, through an earlier release's restore or together with another import's ledger. The first import adds the entry again.
 - **The twin.** Clients wrote the same lists into a new cluster, and the source is imported for the first time. The map, the records and the export are equal.
 - **Refusing both** withholds a source's first import from every list that a client has written. In the case itself, the chart gains an entry that the source still asserts.
 - **Test:** `TestKnownBugOnlyListOfTheFirstReleaseGetsARemovedEntryBack`.

@@ -22,7 +22,9 @@ If import knows that the version differs but lacks its text, the copy is a Medic
 
 Two earlier fixes each guarded one sequence: a replaced Medication beside an edited entry, and an undo. Testers then found s1fhir-1, -3, -4 and -9.
 `TestEachDoseIsServedWithAMedicationThatItsAuthorSaw` now compares every served dose with what its authors saw, over random imports of two sources, deletions, redactions, kills, undos in any order, resolutions, FHIR updates and patches.
-It failed for 23 of its 60 seeds before this rule.
+It failed for 23 of its 60 seeds before this rule. Longer campaigns then found three omissions of the first version:
+a Medication with an ingredient is an entry with an author too (seeds 164, 948 and 4437); an undo repeats the steps of earlier undos, so each entry needs the state before its own run (2064);
+and a Medication that the list lacks can still be another version than its author saw (299, 3037 and 5270).
 
 A pinned entry gets contained copies of its earlier Medications, so every reader resolves it correctly, also one that reads the record.
 Its base becomes a digest that no resource has, so the ordinary merge reports `both-changed` and marks the list. Each resolution then gives a pair that somebody has written or approved.
@@ -53,4 +55,5 @@ The FHIR API includes the content of the referenced Medications in a resource's 
 - An equal version is known only in the merge that replaces it. A later prescription that references it is a conflict, and so is an earlier one after an undo of that merge which leaves another version.
 - `--keep-stored` of a reference to another version is the operator's approval of that very pair, and pins nothing.
 - A write of the records is taken to have seen the list that it applies to. A patch that tests only the dose can therefore meet a Medication that has just changed.
+- An edited entry gets a Medication that the list has never had, as long as the ledger shows no other version of its prescription. Its client saw no drug, and the source's pair is the only evidence.
 - The check cannot find a pair that an earlier release's import has already separated.

@@ -21,6 +21,7 @@ type Document struct {
 	maxBytes       int
 	maxCopiedBytes int // by the moves and copies of one patch
 	visitCount     int // the tokens of all paths since root was parsed; each may have added a node
+	notationCount  int // see ChangesNotation
 }
 
 // NewDocument returns false unless text is JSON with unique member names. With a repeated name,
@@ -43,6 +44,9 @@ func (d *Document) SetMaxBytes(maxBytes, maxCopiedBytes int) {
 
 // Encode returns the document's text.
 func (d *Document) Encode() []byte { return d.root.appendText(make([]byte, 0, d.root.countBytes())) }
+
+// ChangesNotation reports whether an applied operation has replaced a number with another text of the same value.
+func (d *Document) ChangesNotation() bool { return d.notationCount > 0 }
 
 // compactNodes replaces the nodes with their text once they take several times its memory.
 func (d *Document) compactNodes() {

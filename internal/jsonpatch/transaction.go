@@ -1,6 +1,7 @@
 package jsonpatch
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -142,8 +143,16 @@ func (t *transaction) replaceValue(l *location, value *node) {
 	if testStep := t.marks[previous].testStep; testStep > 0 && t.marks[value].arrivalStep == 0 {
 		t.marks[value] = mark{testStep: testStep}
 	}
+	if isOtherNotation(previous.original, value.original) {
+		t.notationCount++
+		t.undoSteps = append(t.undoSteps, func() { t.notationCount-- })
+	}
 	l.target.value = value
 	t.recordChange(l, value.byteCount-previous.byteCount, func() { l.target.value = previous })
+}
+
+func isOtherNotation(a, b span) bool {
+	return a.getKind() == '0' && !bytes.Equal(a.getText(), b.getText()) && isEqual(a, b)
 }
 
 func (t *transaction) insertValue(l *location, value *node) {

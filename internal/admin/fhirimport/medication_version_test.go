@@ -357,3 +357,24 @@ func TestWithheldMedicationGetsNoNewIngredient(t *testing.T) {
 	c.resolveAll(merge.KeepStored)
 	c.checkOrders(false, "5 of compound of 1mg")
 }
+
+func TestUndoGivesAnEditedDoseNoIngredientOfALaterRun(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", compoundLine, formatMedication("i", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.editRequestList(0, "4")
+	c.checkConflicts(c.newImport("north", formatMedication("i", "5mg")), bothChanged)
+	c.checkConflicts(c.newImport("north", compoundLine), bothChanged)
+	c.checkUndo("north-2", 2)
+	c.resolveAll(merge.KeepStored)
+	c.checkOrders(false, "4 of compound of 1mg")
+}
+
+func TestLateMedicationReachesAnEditedDoseOnlyWhileTheSourceHasItsPrescription(t *testing.T) {
+	for dose, expected := range map[string]string{"5": "4 of 1mg", "2": "4 of unknown"} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatDosedRequest("r", "5", "m")), missingMedication)
+		c.editRequestList(0, "4")
+		c.checkError(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", dose, "m")), nil)
+		c.checkOrders(dose == "2", expected)
+	}
+}

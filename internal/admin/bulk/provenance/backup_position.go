@@ -48,7 +48,7 @@ const (
 // listEncodedMarks returns all kinds of marks and, if it applies and fits, p.BackupPosition.
 func (p Provenance) listEncodedMarks() []mark {
 	position := p.BackupPosition
-	marks := slices.Concat(p.marks, p.incompleteMarks, p.listTypeMarks())
+	marks := slices.Concat(p.marks, p.incompleteMarks, p.listTypeMarks(), p.listNotationEditMarks())
 	if p.BackupTime == 0 || position.epoch == 0 || len(marks)+positionMarkCount > MaxMarkCount {
 		return marks
 	}

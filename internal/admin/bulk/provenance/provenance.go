@@ -23,6 +23,8 @@ type Provenance struct {
 	// BackupPosition applies only while BackupTime is not 0.
 	BackupPosition BackupPosition
 	ListTypes      envelope.ListTypes // of a chart's Patient
+	// HasNotationEdit means that a patch has replaced a number with an equal one, such as 0.50 with 0.5.
+	HasNotationEdit bool
 	// sequence is that of the record's version that Origin describes (see encodeSequence), or 0 in format 1.
 	sequence        uint64
 	marks           []mark // oldest first
@@ -92,6 +94,7 @@ func Decode(plaintext envelope.Plaintext) Provenance {
 	}
 	p.ListTypes = envelope.FindListTypes(encodedMarks)
 	p.marks = removeListTypeMarks(decodeMarks(encodedMarks))
+	p.extractNotationEdit()
 	if p.Origin = header.Origin; header.ValueHash != HashValue(plaintext) {
 		p.resetOrigin()
 	}
@@ -193,7 +196,7 @@ func (p *Provenance) SetMark(source string, writeID int64) {
 }
 
 func (p *Provenance) limitMarks() {
-	for len(p.marks) > 0 && len(p.marks)+len(p.incompleteMarks)+len(p.listTypeMarks()) > MaxMarkCount {
+	for len(p.marks) > 0 && len(p.marks)+len(p.incompleteMarks)+len(p.listTypeMarks())+len(p.listNotationEditMarks()) > MaxMarkCount {
 		p.marks, p.DefaultWriteID = p.marks[1:], 0 // the oldest source is left as after a blind write
 	}
 }

@@ -14,7 +14,8 @@ const maxAddedNoteCount = 100
 
 // FindAddedNotes reports whether resource has the content of base apart from elements at the end of its member note,
 // and returns those. A ledger has only the digest of base, so the function tries each number of such elements.
-func FindAddedNotes(resource []byte, base Digest) (added []jsontext.Value, isFound bool) {
+// hasNotationEdit means that any other notation of a number may be a client's choice.
+func FindAddedNotes(resource []byte, base Digest, hasNotationEdit bool) (added []jsontext.Value, isFound bool) {
 	members := rawjson.SplitObject(resource)
 	notes := rawjson.SplitArray(members.GetValue("note"))
 	for count := len(notes); count >= max(0, len(notes)-maxAddedNoteCount); count-- {
@@ -24,7 +25,8 @@ func FindAddedNotes(resource []byte, base Digest) (added []jsontext.Value, isFou
 		}
 		digest := ParseDescription(candidate).Digest
 		// As in any other comparison, a reformatted number is no edit, but a chosen precision is one.
-		if digest.Content == base.Content && (digest.HasSameContent(base) || !HasPaddedNumber(candidate)) {
+		isReformatted := digest.Content == base.Content && !hasNotationEdit && !HasPaddedNumber(candidate)
+		if digest.HasSameContent(base) || isReformatted {
 			return notes[count:], true
 		}
 	}
@@ -47,7 +49,7 @@ func AppendNotes(resource []byte, added []jsontext.Value) []byte {
 
 // RemoveDeletedNotes returns resource without those of the notes appended to the version base that current lacks.
 func RemoveDeletedNotes(resource []byte, base Digest, current []byte) []byte {
-	added, _ := FindAddedNotes(resource, base)
+	added, _ := FindAddedNotes(resource, base, false)
 	currentNotes := rawjson.SplitArray(rawjson.FindValue(current, "note"))
 	remaining := slices.DeleteFunc(slices.Clone(added), func(note jsontext.Value) bool { return !containsNote(currentNotes, note) })
 	if len(remaining) == len(added) {

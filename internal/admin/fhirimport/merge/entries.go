@@ -38,13 +38,16 @@ func isVersion(stored fhir.Digest, versions ...fhir.Digest) bool {
 }
 
 // hasOtherEdit reports whether a change of entry from base to target would lose an edit that isVersion ignores.
-func hasOtherEdit(entry *fhir.Entry, base, target fhir.Digest) bool {
-	return entry != nil && target.IsZero() && entry.EncodeOtherMembers() != nil || hasOwnPrecision(entry, base)
+func (m *merger) hasOtherEdit(entry *fhir.Entry, base, target fhir.Digest) bool {
+	return entry != nil && target.IsZero() && entry.EncodeOtherMembers() != nil || m.hasOwnPrecision(entry, base)
 }
 
 // hasOwnPrecision reports whether entry differs from each of versions, and its writer has chosen the precision of its numbers.
-func hasOwnPrecision(entry *fhir.Entry, versions ...fhir.Digest) bool {
-	return entry != nil && !slices.ContainsFunc(versions, getDigest(entry).HasSameContent) && fhir.HasPaddedNumber(entry.GetResource())
+func (m *merger) hasOwnPrecision(entry *fhir.Entry, versions ...fhir.Digest) bool {
+	if entry == nil || slices.ContainsFunc(versions, getDigest(entry).HasSameContent) {
+		return false
+	}
+	return m.provenance.HasNotationEdit || fhir.HasPaddedNumber(entry.GetResource())
 }
 
 // getDigest returns zero if entry is nil.

@@ -78,7 +78,7 @@ func (m *merger) isUnreferenced(target string) bool {
 }
 
 func (m *merger) removeUneditedMedication(name fhir.Name) {
-	if entry := m.findEntry(newRemoval(name)); m.hasUneditedEntry(name) && !hasOtherEdit(entry, m.bases[name], fhir.Digest{}) {
+	if entry := m.findEntry(newRemoval(name)); m.hasUneditedEntry(name) && !m.hasOtherEdit(entry, m.bases[name], fhir.Digest{}) {
 		m.applyChange(entry, newRemoval(name))
 		delete(m.bases, name)
 	}

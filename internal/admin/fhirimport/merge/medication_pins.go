@@ -22,42 +22,51 @@ import (
 // The text is that which the author saw, or the result of fhir.FormatUnknownMedication.
 type medicationTexts map[fhir.Name][]byte
 
+// authorTexts has the medicationTexts of each kind of author.
+type authorTexts struct {
+	stored   medicationTexts           // for an entry that the merge has left as it was
+	outdated medicationTexts           // the same, if the source has changed or removed the entry's resource since
+	source   medicationTexts           // for an entry to which the merge has given the source's content
+	reverted map[int64]medicationTexts // for an entry that an undo has returned to its state before a run, by its number
+}
+
 // pinMedications requires that the merge has brought the Medications and all other entries to their new states.
 // It reports whether it has pinned an entry.
 func (m *merger) pinMedications() (hasPinned bool) {
 	if !m.isPatientList() {
 		return false
 	}
-	storedTexts, sourceTexts := m.listReplacedMedications(), m.listSourceMedications()
-	if len(storedTexts)+len(sourceTexts) == 0 && !m.IsUndo {
+	texts := &authorTexts{
+		stored: m.listReplacedMedications(false), outdated: m.listReplacedMedications(true), source: m.listSourceMedications(),
+		reverted: map[int64]medicationTexts{},
+	}
+	if len(texts.outdated)+len(texts.source) == 0 && !m.IsUndo {
 		return false
 	}
-	textsByRun := map[int64]medicationTexts{}
 	names := m.indexOwnEntries()
 	getResolver := sync.OnceValue(func() fhirapi.MedicationResolver {
 		return fhirapi.NewMedicationResolver(fhirapi.ListName{PatientID: chart.ParsePatientID(m.Key), Type: path.Base(m.Key)}, m.bundle)
 	})
 	// All copies precede the first pin, because a Medication with an ingredient can be both copied and pinned.
-	pinnedTexts := map[*fhir.Entry][]byte{}
-	for _, entry := range m.bundle.Entries {
-		var seenTexts medicationTexts
-		switch name := names[entry]; {
-		case m.entries.removed[entry]:
-		case m.isWritten(name) && m.IsUndo: // which also repeats the steps of earlier undos
-			runNumber := cmp.Or(m.rewrites[name].revertedRun, m.UndoneRun)
-			if textsByRun[runNumber] == nil {
-				textsByRun[runNumber] = m.listUnrevertedMedications(runNumber)
+	pinnedTexts, pinnedMedications := map[*fhir.Entry][]byte{}, medicationTexts{}
+	for _, selectsMedications := range []bool{true, false} {
+		for _, entry := range m.bundle.Entries {
+			name := names[entry]
+			if name.IsMedication() != selectsMedications {
+				continue
 			}
-			seenTexts = textsByRun[runNumber]
-		case m.isWritten(name) && m.isWithheld(name): // the source may have changed its ingredients since
-			seenTexts = listUnknownIngredients(entry)
-		case m.isWritten(name):
-			seenTexts = sourceTexts
-		case name == "" || !m.followsMedications(name, entry):
-			seenTexts = storedTexts
-		}
-		if len(seenTexts) > 0 {
-			pinnedTexts[entry] = m.containMedications(entry, names[entry], seenTexts, getResolver())
+			seenTexts := m.selectSeenTexts(entry, name, texts)
+			if seenTexts != nil && len(pinnedMedications) > 0 { // a pin may give them other ingredients than this author saw
+				combined := maps.Clone(pinnedMedications)
+				maps.Copy(combined, seenTexts)
+				seenTexts = combined
+			}
+			if len(seenTexts) > 0 {
+				pinnedTexts[entry] = m.containMedications(entry, name, seenTexts, getResolver())
+			}
+			if selectsMedications && pinnedTexts[entry] != nil {
+				pinnedMedications[name] = entry.GetResource()
+			}
 		}
 	}
 	for _, entry := range slices.Clone(m.bundle.Entries) {
@@ -67,6 +76,32 @@ func (m *merger) pinMedications() (hasPinned bool) {
 		}
 	}
 	return hasPinned
+}
+
+// selectSeenTexts returns the texts of the last author of entry, or nil if that needs no check.
+// name is empty unless entry is the source's.
+func (m *merger) selectSeenTexts(entry *fhir.Entry, name fhir.Name, texts *authorTexts) medicationTexts {
+	switch state := m.rows[name].State.Digest; {
+	case m.entries.removed[entry]:
+		return nil
+	case name == "":
+		return texts.stored
+	case m.isWritten(name) && m.IsUndo: // which also repeats the steps of earlier undos
+		runNumber := cmp.Or(m.rewrites[name].revertedRun, m.UndoneRun)
+		if texts.reverted[runNumber] == nil {
+			texts.reverted[runNumber] = m.listUnrevertedMedications(runNumber)
+		}
+		return texts.reverted[runNumber]
+	case m.isWritten(name) && m.isWithheld(name): // the source may have changed its ingredients since
+		return listUnknownIngredients(entry)
+	case m.isWritten(name):
+		return texts.source
+	case m.followsMedications(name, entry):
+		return nil
+	case state.IsZero() || !m.bases[name].HasSameContent(state):
+		return texts.outdated
+	}
+	return texts.stored
 }
 
 // indexOwnEntries returns the name of each entry that is certainly the source's.
@@ -80,8 +115,9 @@ func (m *merger) indexOwnEntries() map[*fhir.Entry]fhir.Name {
 	return names
 }
 
-// listReplacedMedications returns the texts for an entry that the merge has left as it was.
-func (m *merger) listReplacedMedications() medicationTexts {
+// listReplacedMedications returns authorTexts.stored, or authorTexts.outdated if isOutdated.
+// Only an entry that is not outdated may get a Medication that the list has never had.
+func (m *merger) listReplacedMedications(isOutdated bool) medicationTexts {
 	texts := medicationTexts{}
 	for name, record := range m.rewrites {
 		if !m.isIncluded(name) || record.current.HasSameContent(record.original) {
@@ -91,7 +127,7 @@ func (m *merger) listReplacedMedications() medicationTexts {
 		switch {
 		case record.originalText != nil:
 			texts[name] = record.originalText
-		case !last.IsZero() && !last.HasSameContent(record.current), m.isWithheld(name):
+		case (isOutdated || !last.IsZero()) && !last.HasSameContent(record.current), m.isWithheld(name):
 			texts[name] = fhir.FormatUnknownMedication(name) // it returns, and its removal may have pinned nothing
 		}
 	}
@@ -108,7 +144,7 @@ func (r Row) findLastVersion() fhir.Digest {
 	return fhir.Digest{}
 }
 
-// listSourceMedications returns the texts for an entry to which the merge has given the source's content.
+// listSourceMedications returns authorTexts.source.
 func (m *merger) listSourceMedications() medicationTexts {
 	texts := medicationTexts{}
 	for name, row := range m.rows {
@@ -198,7 +234,7 @@ func (l Ledger) ListWithheldVersions() (statements []Statement) {
 	return statements
 }
 
-// listUnrevertedMedications returns the texts for an entry that an undo has returned to its state before the run with runNumber.
+// listUnrevertedMedications returns authorTexts.reverted of the run with runNumber.
 func (m *merger) listUnrevertedMedications(runNumber int64) medicationTexts {
 	loggedTexts := medicationTexts{}
 	for _, step := range m.UndoSteps {
@@ -213,14 +249,13 @@ func (m *merger) listUnrevertedMedications(runNumber int64) medicationTexts {
 		}
 		stored, base, earlierBase := getDigest(m.findEntry(newRemoval(name))), m.bases[name], earlierBases[name]
 		switch logged := loggedTexts[name]; {
-		case stored.IsZero():
 		case logged != nil:
 			if !stored.HasSameContent(fhir.ParseDescription(logged).Digest) {
 				texts[name] = logged
 			}
 		case !earlierBase.IsZero() && !earlierBase.HasSameContent(base): // a later run has changed it
 			texts[name] = fhir.FormatUnknownMedication(name)
-		case stored.Content != base.Content: // a client has edited it, perhaps since the run
+		case !stored.IsZero() && stored.Content != base.Content: // a client has edited it, perhaps since the run
 			texts[name] = fhir.FormatUnknownMedication(name)
 		}
 	}
@@ -253,7 +288,7 @@ func (m *merger) followsMedications(name fhir.Name, entry *fhir.Entry) bool {
 	if m.isResolvedNow(name, KeepStored) || isStatedLater || isNeverStated || mayBeOutdated {
 		return false
 	}
-	_, hasSourceContent := fhir.FindAddedNotes(entry.GetResource(), row.State.Digest)
+	_, hasSourceContent := fhir.FindAddedNotes(entry.GetResource(), row.State.Digest, m.provenance.HasNotationEdit)
 	return hasSourceContent && !slices.ContainsFunc(m.listVersionedTargets(entry.GetResource()), versionedTarget.isOtherVersion)
 }
 

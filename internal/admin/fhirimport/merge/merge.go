@@ -219,6 +219,7 @@ func (m *merger) inspectEntries() {
 
 // updateStatements puts the source's states after the export or the undo into the rows.
 func (m *merger) updateStatements() {
+	m.checkVersionIDs()
 	m.recordChanges()
 	m.checkLegacyEntries()
 	m.revertSteps()

@@ -19,7 +19,7 @@ func (m *merger) mergeNotes(entry *fhir.Entry, base fhir.Digest, change Change) 
 	if entry == nil || !entry.HasSource() || change.Text == nil || !hasUneditedMeta(entry, base, change.Text) {
 		return false
 	}
-	added, isFound := fhir.FindAddedNotes(entry.GetResource(), base)
+	added, isFound := fhir.FindAddedNotes(entry.GetResource(), base, m.provenance.HasNotationEdit)
 	text := fhir.AppendNotes(change.Text, added)
 	if !isFound || text == nil {
 		return false
@@ -33,11 +33,11 @@ func (m *merger) mergeNotes(entry *fhir.Entry, base fhir.Digest, change Change) 
 }
 
 // isResultOfMergeNotes reports whether entry has the source's version after step, and only the notes that it had before.
-func isResultOfMergeNotes(entry *fhir.Entry, step Step) bool {
+func (m *merger) isResultOfMergeNotes(entry *fhir.Entry, step Step) bool {
 	if entry == nil || step.Text == nil || step.NextBase.IsZero() || getDigest(entry).Meta != step.NextBase.Meta {
 		return false
 	}
-	added, isFound := fhir.FindAddedNotes(entry.GetResource(), step.NextBase)
-	_, hadOnlyNotes := fhir.FindAddedNotes(step.Text, step.Base)
+	added, isFound := fhir.FindAddedNotes(entry.GetResource(), step.NextBase, m.provenance.HasNotationEdit)
+	_, hadOnlyNotes := fhir.FindAddedNotes(step.Text, step.Base, false)
 	return isFound && len(added) > 0 && hadOnlyNotes && bytes.Equal(fhir.AppendNotes(step.Text, added), step.Text)
 }

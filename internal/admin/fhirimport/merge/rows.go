@@ -101,12 +101,12 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	switch {
 	case m.releasesPin(entry, change, isStated):
 		m.applyChange(entry, change)
-	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
+	case isVersion(stored, target) && !awaitsText && !m.hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.setRetracted(entry == nil) })
 		m.applyChange(entry, change)
 	case entry == nil && base.IsZero() && m.rows[change.Name].Status.isRetracted():
 		resolution = resolve(ReasonBothChanged)
-	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
+	case isVersion(stored, base) && !m.hasOtherEdit(entry, base, target):
 		isKept := m.getResolution(m.newConflict(change, stored, ReasonOutOfDate)) == KeepStored && !change.IsDeparture
 		if isKept || !isStated && !m.isReturnedPatient(change.Name) {
 			resolution = resolve(ReasonOutOfDate)

@@ -117,12 +117,12 @@ func (m *merger) revertEntry(step Step) {
 	if step.IsRewritten && !isDeletedSince {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
-		isEdited := !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest)
+		isEdited := !hasVersion(entry, step.NextBase) || m.hasOtherEdit(entry, step.NextBase, change.Digest)
 		isPinned := isUneditedPin(entry, step.NextBase)
 		if isEdited && m.isRevertedFurther(entry, step) {
 			return
 		}
-		if isEdited && !isPinned && !isResultOfMergeNotes(entry, step) {
+		if isEdited && !isPinned && !m.isResultOfMergeNotes(entry, step) {
 			if !m.isIncluded(step.Name) && m.rows[step.Name].State.Digest == step.NextBase {
 				m.bases[step.Name] = unknownBase // a resolution leaves the state as it is, so nothing else makes the edit a conflict
 			}
