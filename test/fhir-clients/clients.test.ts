@@ -44,7 +44,7 @@ function importChart(patientId: string, day: number, ...moreResources: Resource[
   ];
   const path = join(cluster.directory, `${patientId}-${day}.ndjson`);
   writeFileSync(path, resources.map((resource) => `${JSON.stringify(resource)}\n`).join(""));
-  const flags = ["--source", patientId, "--shared-patient-ids", "--complete", "--max-removals", "10"];
+  const flags = ["--source", patientId, "--shared-patient-ids", "--complete", "--empty-type", "Immunization", "--max-removals", "10"];
   return cluster.runCommand("client", "import", ...flags, "--exported-at", `2026-01-0${day}T02:00:00Z`, path);
 }
 
