@@ -29,6 +29,7 @@ An erasure used to be known only to the archive files that were open at that mom
 - A restore that adopts the erasure of a patient scans the cluster and the archives once. It needs every listed agent.
 - Formats, all additive: an archive has the key `d` and longer Commit facts, the log has four fields, a backup's list has one, and agents have `/v1/archive/erasure-state`.
 
-`TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue` mixes writes, erasures, repetitions and old volumes on a running cluster. Failed writes, recoveries and moves have only their single tests.
+`TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue` mixes writes, erasures, repetitions and old volumes on a running cluster. `TestNoSequenceOfCommandsReturnsAnErasedValue` mixes erasures with killed commands, restores, recoveries and moves in a store without servers or archives; `-erasure-seeds` sets its length.
+No model has both, or a write that only some servers hold.
 
 A modified or older client can still read from an outdated archive. Preventing that needs a signed map for each erasure.

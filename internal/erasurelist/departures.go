@@ -37,6 +37,8 @@ type Departure struct {
 	Patients  []SourcePatient // without those that are erased
 	// Generation is that of the list when it had ETag. A version from an earlier one can have a higher ETag.
 	Generation uint64
+	// KeepsEntries means that a conflict may have kept an entry of the patients in the version with ETag.
+	KeepsEntries bool
 }
 
 // Departures is the content of one chart's record.

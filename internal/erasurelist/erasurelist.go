@@ -2,6 +2,7 @@
 package erasurelist
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/gob"
 	"encoding/json"
@@ -27,6 +28,8 @@ func (e Erasure) IsFinished() bool { return e.FinishedAt >= e.StartedAt }
 type Erasures struct {
 	Keys     map[string]Erasure `json:"keys,omitempty"`
 	Patients map[string]Erasure `json:"patients,omitempty"`
+	// SourcePatients has the patients that were bound to each erased chart, by its ID. Release 0.6.0 recorded none.
+	SourcePatients map[string][]SourcePatient `json:"sourcePatients,omitempty"`
 	// PrecedesBackup says, in a backup, that each finished erasure had finished before the export read its first record.
 	PrecedesBackup bool `json:"-"`
 }
@@ -35,6 +38,7 @@ type Erasures struct {
 type storedErasures struct {
 	Keys, Patients map[string][2]int64
 	PrecedesBackup bool
+	SourcePatients map[string][]SourcePatient
 }
 
 // ConvertToStored implements bulk.StoredState.
@@ -46,7 +50,9 @@ func (e *Erasures) ConvertToStored() any {
 		}
 		return stored
 	}
-	return storedErasures{Keys: encode(e.Keys), Patients: encode(e.Patients), PrecedesBackup: e.PrecedesBackup}
+	return storedErasures{
+		Keys: encode(e.Keys), Patients: encode(e.Patients), PrecedesBackup: e.PrecedesBackup, SourcePatients: e.SourcePatients,
+	}
 }
 
 // DecodeStored implements bulk.StoredState.
@@ -60,7 +66,10 @@ func (e *Erasures) DecodeStored(_ byte, decoder *gob.Decoder) error {
 	}
 	var stored storedErasures
 	err := decoder.Decode(&stored)
-	*e = Erasures{Keys: decode(stored.Keys), Patients: decode(stored.Patients), PrecedesBackup: stored.PrecedesBackup}
+	*e = Erasures{
+		Keys: decode(stored.Keys), Patients: decode(stored.Patients),
+		PrecedesBackup: stored.PrecedesBackup, SourcePatients: stored.SourcePatients,
+	}
 	return err
 }
 
@@ -75,7 +84,39 @@ func (e Erasures) Merge(other Erasures) Erasures {
 		}
 		return union
 	}
-	return Erasures{Keys: merge(e.Keys, other.Keys), Patients: merge(e.Patients, other.Patients)}
+	return Erasures{
+		Keys: merge(e.Keys, other.Keys), Patients: merge(e.Patients, other.Patients),
+		SourcePatients: mergeSourcePatients(e.SourcePatients, other.SourcePatients),
+	}
+}
+
+// mergeSourcePatients returns nil, or a new map with sorted slices.
+func mergeSourcePatients(first, second map[string][]SourcePatient) map[string][]SourcePatient {
+	if len(first)+len(second) == 0 {
+		return nil
+	}
+	union := map[string][]SourcePatient{}
+	for _, charts := range []map[string][]SourcePatient{first, second} {
+		for chartID, patients := range charts {
+			joined := slices.Concat(union[chartID], patients)
+			slices.SortFunc(joined, func(a, b SourcePatient) int {
+				return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.IDHash, b.IDHash))
+			})
+			union[chartID] = slices.Compact(joined)
+		}
+	}
+	return union
+}
+
+// CollectSourcePatients returns the set of the patients that were bound to the charts of e.Patients.
+func (e Erasures) CollectSourcePatients() map[SourcePatient]bool {
+	patients := map[SourcePatient]bool{}
+	for chartID := range e.Patients {
+		for _, patient := range e.SourcePatients[chartID] {
+			patients[patient] = true
+		}
+	}
+	return patients
 }
 
 // Select returns the erasures for which isSelected is true.
@@ -139,13 +180,15 @@ func (e Erasures) ComputeDigest(hashText func(string) wire.RecordID) wire.Record
 	if finished.IsEmpty() {
 		return wire.RecordID{}
 	}
+	finished.SourcePatients = nil
 	encoded, _ := json.Marshal(finished.WithFinishTime(0)) // It has only strings and numbers, and sorts the targets.
 	return hashText(fmt.Sprintf("\x00erasures %x", sha256.Sum256(encoded)))
 }
 
-// Equal reports whether e and other have the same targets and times.
+// Equal reports whether e and other have the same targets, times and patients.
 func (e Erasures) Equal(other Erasures) bool {
-	return maps.Equal(e.Keys, other.Keys) && maps.Equal(e.Patients, other.Patients)
+	hasSameTargets := maps.Equal(e.Keys, other.Keys) && maps.Equal(e.Patients, other.Patients)
+	return hasSameTargets && maps.EqualFunc(e.SourcePatients, other.SourcePatients, slices.Equal)
 }
 
 // IsEmpty reports whether e has no target.

@@ -1,8 +1,11 @@
 # An erasure covers a chart, and not a person
 
-- **ID:** 0.6 listed-10. **Status:** open. The history of a former chart is [fixed](../departures.md).
+- **ID:** 0.6 listed-10. **Status:** fixed for imports, open for mentions. The history of a former chart is [fixed](../departures.md).
 - **Found by:** a model-run reader of the manual's limits.
 - **Symptom:** A patient map that names a new chart imports an erased patient again. A resource in another chart that mentions the patient stays.
 - **Cause:** The list of erasures has only chart IDs and keys. An erasure destroys the bindings, which alone connect a source's patient to the chart.
-- **Fix:** None was attempted. The list would need keyed digests of the sources' patient IDs, and a way to admit a returning patient.
-- **Test:** `TestErasedPatientIsImportedIntoNoOtherChart` in internal/admin/fhirimport is expected to fail.
+- **Fix:** The list names the sources' patients of each erased chart, by the hash of their IDs. Import blocks such a patient in any other chart until an operator confirms it.
+- **Test:** `TestErasedPatientIsImportedIntoNoOtherChartWithoutAConfirmation` and `TestRestoredBindingImportsNoErasedPatient` in internal/admin/fhirimport.
+- **Cost:** A returning patient needs a confirmation, and so does one who was bound to the erased chart by mistake. The conflict's binding has the patient's ID and hashes of the name. A binding has one more objection, which release 0.6.0 takes for a dispute.
+- **Failed attempts:** None was built. Skipping the patient without a conflict was rejected, because a mistakenly bound patient would silently lose all further imports.
+- **Open:** A resource in another chart is that chart's data, and only its source can say what to remove. `TestErasureRemovesTheMentionsInOtherCharts` is expected to fail. An erasure by release 0.6.0 names no patients.

@@ -1,8 +1,11 @@
-# A new cluster keeps an erased patient in the former chart
+# A new cluster kept an erased patient in the former chart
 
-- **ID:** s1erase-5. **Status:** open.
+- **ID:** s1erase-5. **Status:** fixed for the lists and their history, open for import's own records.
 - **Found by:** a model-run tester of erasure, history and revert.
 - **Symptom:** A backup from before a patient's move is restored into a new cluster after the erasure. `restore` and `erase status` exit with 0, and the patient is the former chart's current value. After a second, later backup, the archive keeps those values.
 - **Cause:** The log's erasures name only the last chart, and `loadLog` drops another cluster's `FormerLists`.
-- **Plan:** Keep the keys of the former lists with the erasure. Adoption destroys their restored history, and leaves the erasure unfinished while the patient is bound there. No fix was attempted.
-- **Test:** `TestAdoptedErasureCoversTheFormerChartInAnEarlierBackup` in internal/admin/fhirimport is expected to fail. The case with two backups has no test.
+- **Fix:** The list of erasures names the sources' patients of each erased chart. Restore skips and [marks](../restored-persons.md) each list in which the backup's ledger has such a patient, also in the backup's own cluster.
+  If an earlier restore has already written that list, the erasure stays unfinished. Its adoption destroys the history of the other cluster's former lists, if a restore has written them here.
+- **Test:** `TestRestoreSkipsAnErasedPatientsListsInTheFormerChart`, `TestAdoptedErasureCoversAFormerChartThatWasRestoredEarlier` and `TestRestoreReturnsTheFormerChartFromABackupThatFollowsTheMove` in internal/admin/fhirimport.
+- **Cost:** A skipped list also lacks its other patient's entries, until the imports are repeated. The list of erasures keeps a hash of each source's patient ID. That list and the log each have one more field, which release 0.6.0 ignores.
+- **Open:** The restored ledger still binds the patient to the former chart, although import blocks that binding, and the restored undo logs may have that patient's entries. `TestRestoredLedgerHasNoErasedPatientInTheFormerChart` is expected to fail. An erasure by release 0.6.0 names no patients.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 const misfiledListKey = "Patient/3/Condition"
@@ -73,15 +72,20 @@ func TestDepartureAfterARecoveryWithholdsTheLostVersions(t *testing.T) {
 
 // unbindEditedCondition returns the version in which the unbinding has kept the misfiled condition. A later one has no entry.
 func (c editedCluster) unbindEditedCondition(f historyFixture) maskstore.Version {
+	kept := c.keepEditedCondition(f)
+	c.cli.putValue(misfiledListKey, `{"resourceType":"Bundle","type":"collection"}`)
+	return kept
+}
+
+// keepEditedCondition returns the current version, in which the unbinding has kept the misfiled condition.
+func (c editedCluster) keepEditedCondition(f historyFixture) maskstore.Version {
 	c.importMisfiledCondition("first")
 	list, err := c.client.Get(c.t.Context(), misfiledListKey)
 	requireNoError(c.t, err)
 	edited := strings.Replace(string(list.Value), "secret", "secret, edited", 1)
 	c.cli.requireExitWithInput(0, strings.NewReader(edited), "put", "--if-version", list.Version.String(), misfiledListKey)
 	c.cli.run(nil, "import", "unbind", "--source", "south", "7")
-	kept := f.readWholeHistory(misfiledListKey).Entries[0].Version
-	c.cli.putValue(misfiledListKey, `{"resourceType":"Bundle","type":"collection"}`)
-	return kept
+	return f.readWholeHistory(misfiledListKey).Entries[0].Version
 }
 
 // s1erase-6
@@ -90,16 +94,18 @@ func TestHistoryWithholdsAnEditedEntryOfAPatientWhoHasLeftTheChart(t *testing.T)
 	c.requireWithheldVersion(c.unbindEditedCondition(f))
 }
 
+// s1erase-6
 func TestErasureDestroysAnEditedEntryInTheFormerChart(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1erase-6", "the administrator has read .*secret", func(t *testing.T) {
-		c, f := startArchivedCluster(t)
-		kept := c.unbindEditedCondition(f)
-		c.importCondition("first", "9")
-		c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
-		if value := c.cli.run(nil, "get", "--allow-incomplete", "--version", kept.String(), misfiledListKey).stdout; value != "" {
-			t.Errorf("the administrator has read %q, expected no value", value)
-		}
-	})
+	c, f := startArchivedCluster(t)
+	kept := c.keepEditedCondition(f)
+	c.importCondition("first", "9")
+	requireSubstrings(t, c.cli.requireExit(1, "erase", "--patient", "9", "--yes").stderr, misfiledListKey)
+	c.cli.requireExit(3, "get", "Patient/9/Condition")
+	c.cli.putValue(misfiledListKey, `{"resourceType":"Bundle","type":"collection"}`)
+	c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
+	if value := c.cli.run(nil, "get", "--allow-incomplete", "--version", kept.String(), misfiledListKey).stdout; value != "" {
+		t.Errorf("the administrator has read %q, expected no value", value)
+	}
 }
 
 // s1erase-7

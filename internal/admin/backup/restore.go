@@ -67,11 +67,14 @@ var ErrUnknownHistory = errors.New("they may be older or newer than the backup's
 // isFinished reports whether a restore that has returned err has handled every selected record.
 func isFinished(err error) bool {
 	keepsValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson) || errors.Is(err, erasure.ErrUnadopted)
-	return err == nil || keepsValues || errors.Is(err, ErrUnappliedDeletions)
+	return endsSuspension(err) || keepsValues || errors.Is(err, ErrUnappliedDeletions)
 }
 
 // endsSuspension reports whether a restore that has returned err has left no record stale or missing without a mark.
-func endsSuspension(err error) bool { return err == nil || errors.Is(err, ErrMarkedLists) }
+func endsSuspension(err error) bool {
+	keepsUnmarkedValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson)
+	return err == nil || errors.Is(err, ErrMarkedLists) || (errors.Is(err, erasure.ErrOutdatedLog) && !keepsUnmarkedValues)
+}
 
 func (o RestoreOptions) hasSelection() bool { return len(o.Keys)+len(o.Prefixes) > 0 }
 
@@ -135,7 +138,7 @@ func (s *stateRestorer) restorePhases(ctx context.Context, recordCount int64, ha
 	if err != nil {
 		return t.counts, t.counts.DescribeInterruption(err)
 	}
-	return t.counts, cmp.Or(t.checkKeptValues(), t.checkMarkedLists())
+	return t.counts, errors.Join(cmp.Or(t.checkKeptValues(), t.checkMarkedLists()), s.outdatedLogErr)
 }
 
 // restoreRecords restores the records of visitRecords concurrently, and adds them to t.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -70,13 +71,25 @@ func (s *stateRestorer) checkErasures(ctx context.Context) error {
 		`repeat what "maskstore erase status" lists as unfinished`))
 }
 
+// checkErasedLeftovers precedes repeatErasures, which would finish the erasures of patients that other charts still have.
+func (s *stateRestorer) checkErasedLeftovers() error {
+	keys := s.restorer.guard.ListErasedLeftovers()
+	if len(keys) == 0 || s.options.IsDryRun {
+		return nil
+	}
+	return fmt.Errorf("%w: an erased patient has entries in %s; restore a backup that follows the erasure, "+
+		`or run "maskstore import unbind" for that patient and repeat this restore`, erasure.ErrUnadopted, joinFirstItems(keys))
+}
+
 // repeatErasures follows the last record of all parts.
 func (s *stateRestorer) repeatErasures(ctx context.Context) error {
 	if s.options.IsDryRun || s.store.ScanRecords == nil {
 		return nil
 	}
 	if mayHaveErasedData := len(s.erasures.Patients) > 0 || s.restorer.followsRecovery(); mayHaveErasedData && s.options.selectsState() {
-		if err := s.newEraser().RepeatErasures(ctx); err != nil {
+		if err := s.newEraser().RepeatErasures(ctx); errors.Is(err, erasure.ErrOutdatedLog) {
+			s.outdatedLogErr = err
+		} else if err != nil {
 			return err
 		}
 	}

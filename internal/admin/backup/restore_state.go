@@ -23,11 +23,13 @@ type stateRestorer struct {
 	scan      deletionScan
 	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
 	deletionsErr error
-	erasures     bulk.Erasures     // those that the backup may predate
-	restoreID    restoreID         // zero without a part
-	lock         *commandlock.Lock // nil in a dry run, and in every part but the first
-	wasAbsent    atomic.Bool       // the cluster lacked the record that was last compared
-	recordCount  atomic.Int64      // for readInterval
+	// outdatedLogErr wraps erasure.ErrOutdatedLog, or is nil. It does not prolong the suspension.
+	outdatedLogErr error
+	erasures       bulk.Erasures     // those that the backup may predate
+	restoreID      restoreID         // zero without a part
+	lock           *commandlock.Lock // nil in a dry run, and in every part but the first
+	wasAbsent      atomic.Bool       // the cluster lacked the record that was last compared
+	recordCount    atomic.Int64      // for readInterval
 }
 
 func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
@@ -58,6 +60,7 @@ func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
 		BackupTime:       s.source.Summary.StartedAt.UnixMicro(),
 		SourceStates:     s.source.sourceStates,
 		HasLegacyHistory: s.source.hasLegacyHistory || (s.source.mayHideLegacyLists() && !s.restorer.isOwnBackup()),
+		ErasedPatients:   s.erasures.CollectSourcePatients(),
 		FollowsRecovery:  s.restorer.followsRecovery(),
 		IsOutdated: func(current records.Record, record bulk.Record) bool {
 			return s.restorer.compareRecords(current, record, s.restorer.newProvenance(record), false).isOutdated
@@ -121,7 +124,7 @@ func (s *stateRestorer) finishRestore(ctx context.Context, t *tally) error {
 	}
 	hasSkippedList, err := s.restorer.guard.FinishPart(ctx)
 	if err == nil && s.options.Part.Count > 0 {
-		err = cmp.Or(s.checkDeletions(ctx), t.checkKeptValues())
+		err = cmp.Or(s.checkDeletions(ctx), s.checkErasedLeftovers(), t.checkKeptValues())
 	}
 	if err != nil {
 		return err
@@ -135,6 +138,9 @@ func (s *stateRestorer) finishRestore(ctx context.Context, t *tally) error {
 		return nil
 	}
 	if err := s.restorer.guard.FinishRestore(ctx, sum.HasSkippedList); err != nil {
+		return err
+	}
+	if err := s.checkErasedLeftovers(); err != nil {
 		return err
 	}
 	if err := s.repeatErasures(ctx); err != nil {

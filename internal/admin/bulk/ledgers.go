@@ -32,7 +32,11 @@ type Ledgers interface {
 type ErasedState struct {
 	ListKeys  []string                    // of the lists that an import has written, or may yet write
 	StateKeys []string                    // of import's own records whose current or earlier values may be about the charts
-	Patients  []erasurelist.SourcePatient // those that are bound to the charts
+	Patients  []erasurelist.SourcePatient // those that are bound to the charts, or only claim one
+	// BoundPatients has the bound ones among Patients, by chart ID.
+	BoundPatients map[string][]erasurelist.SourcePatient
+	// FormerLists has, by key, those of Patients that have left the chart of a list which their source has written.
+	FormerLists map[string][]erasurelist.SourcePatient
 }
 
 // Restore describes one restore to Ledgers.
@@ -48,6 +52,9 @@ type Restore struct {
 	// ConsistentSources are the sources whose ledgers in the backup are known to agree with its lists.
 	ConsistentSources []string
 	HasLegacyHistory  bool // ShowsLegacyHistory is true for a record of the backup, or blind writes may have erased that
+
+	// ErasedPatients is the set of the patients whose charts were erased after the backup began.
+	ErasedPatients map[erasurelist.SourcePatient]bool
 
 	// VisitRecords calls visit for each record that the process restores, and for all of import's own.
 	VisitRecords func(visit func(Record) error) error
@@ -77,6 +84,9 @@ type LedgerGuard interface {
 	PrepareWrite(ctx context.Context, write RestoredWrite) ([]byte, error)
 	// FinishRecord follows the restore of the record with key.
 	FinishRecord(ctx context.Context, key string, outcome Outcome) error
+	// ListErasedLeftovers follows the last record. It returns the keys of the lists that an earlier restore has
+	// given entries of Restore.ErasedPatients.
+	ListErasedLeftovers() []string
 	// FinishPart follows the last record of this process. It reports whether a list keeps another value than the backup's.
 	FinishPart(ctx context.Context) (hasSkippedList bool, err error)
 	// FinishRestore follows FinishPart of every process of the restore. hasSkippedList is true if it was for one of them.

@@ -156,11 +156,17 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 	}
 	result.Keys = found.listErasedKeys()
 	deleteRecords := func(state bulk.ErasedState) error {
-		if err := e.addStateKeys(ctx, &log, state, found); err != nil {
+		if err := e.addErasures(ctx, &log, bulk.Erasures{SourcePatients: state.BoundPatients}); err != nil {
 			return err
 		}
+		remainderErr := e.checkKeptEntries(ctx, state, found.stateKeys)
+		if remainderErr == nil {
+			if err := e.addStateKeys(ctx, &log, state, found); err != nil {
+				return err
+			}
+		}
 		// A key that reads as never written may have a failed or lost write, whose value an archive keeps.
-		return e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys))
+		return cmp.Or(e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys)), remainderErr)
 	}
 	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords, false); err != nil {
 		return result, err
@@ -259,7 +265,7 @@ func (e *Eraser) addStateKeys(ctx context.Context, log *erasureLog, state bulk.E
 	if err := e.addPendingKeys(log, slices.Collect(maps.Keys(found.stateKeys))); err != nil {
 		return err
 	}
-	return e.addFormerLists(ctx, log, state.Patients, found.stateKeys)
+	return e.addFormerLists(ctx, log, state, found.stateKeys)
 }
 
 // addPendingKeys precedes the writes of keys, after which a repetition could no longer find them.
@@ -290,6 +296,7 @@ func (e *Eraser) deleteRecords(
 		defer mutex.Unlock()
 		if err == nil {
 			log.Tombstones[key] = version
+			log.TombstoneEpochs[key] = e.getEpoch()
 		}
 		return err
 	}

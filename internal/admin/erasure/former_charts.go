@@ -2,59 +2,98 @@ package erasure
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
-// addFormerLists has the archives destroy the values from before patients left their former charts. stateKeys are all of
-// import's own records. The log gets the lists before those records lose the patients, so a repetition still knows them.
-func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, patients []erasurelist.SourcePatient, stateKeys map[string]bool) error {
-	isErased := func(patient erasurelist.SourcePatient) bool { return slices.Contains(patients, patient) }
+// formerLists are the lists that erased patients have left.
+type formerLists struct {
+	departures map[string]erasurelist.Departure // by the list's key; with only the erased Patients
+	recordKeys map[string]bool                  // of the records that have those
+}
+
+// findDepartures returns the recorded departures of patients. stateKeys are all of import's own records.
+func (e *Eraser) findDepartures(ctx context.Context, patients []erasurelist.SourcePatient, stateKeys map[string]bool) (formerLists, error) {
+	isOther := func(patient erasurelist.SourcePatient) bool { return !slices.Contains(patients, patient) }
 	keys := slices.DeleteFunc(slices.Collect(maps.Keys(stateKeys)), func(key string) bool {
 		return len(patients) == 0 || !strings.HasPrefix(key, records.DeparturesKeyPrefix)
 	})
 	var mutex sync.Mutex
-	found, changedKeys := map[string]erasurelist.Departure{}, map[string]bool{}
+	found := formerLists{departures: map[string]erasurelist.Departure{}, recordKeys: map[string]bool{}}
 	err := e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
 		departures, _, _ := bulk.DecodeState[erasurelist.Departures](current.Plaintext) // A damaged record names no patient.
 		mutex.Lock()
 		defer mutex.Unlock()
 		for listKey, departure := range departures.Lists {
-			if slices.ContainsFunc(departure.Patients, isErased) {
-				found[listKey] = departure
-				changedKeys[key] = true
+			departure.Patients = slices.DeleteFunc(departure.Patients, isOther)
+			if len(departure.Patients) > 0 {
+				found.departures[listKey] = departure
+				found.recordKeys[key] = true
 			}
 		}
 		return nil
 	})
-	if err != nil || len(found) == 0 {
+	return found, err
+}
+
+// listUnrecordedKeys returns the former lists of state whose chart has no departure of their patient, as after a move by
+// release 0.6.0. The charts in log are covered, because that release's moves precede every boundary there.
+func (f formerLists) listUnrecordedKeys(state bulk.ErasedState, log *erasureLog) (keys []string) {
+	recorded := map[string][]erasurelist.SourcePatient{} // by chart ID
+	for key, departure := range f.departures {
+		recorded[chart.ParsePatientID(key)] = append(recorded[chart.ParsePatientID(key)], departure.Patients...)
+	}
+	for key, patients := range state.FormerLists {
+		isUnrecorded := func(patient erasurelist.SourcePatient) bool {
+			return !slices.Contains(recorded[chart.ParsePatientID(key)], patient)
+		}
+		if _, isLogged := log.FormerLists[key]; !isLogged && slices.ContainsFunc(patients, isUnrecorded) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// checkKeptEntries returns an error while a conflict keeps an edited entry of a patient of state in a former chart.
+func (e *Eraser) checkKeptEntries(ctx context.Context, state bulk.ErasedState, stateKeys map[string]bool) error {
+	found, err := e.findDepartures(ctx, state.Patients, stateKeys)
+	if err != nil {
 		return err
 	}
-	if log.FormerLists == nil {
-		log.FormerLists = map[string]wire.Version{}
-	}
-	err = e.visitRecords(ctx, slices.Collect(maps.Keys(found)), func(_ context.Context, key string, current records.Record) error {
-		first := found[key].ETag.ConvertToVersion()
-		if found[key].ClusterID != e.ClusterID || current.Version.Less(first) { // The versions have begun again since.
-			first = current.Version
+	maps.DeleteFunc(found.departures, func(_ string, departure erasurelist.Departure) bool { return !departure.KeepsEntries })
+	return e.visitRecords(ctx, slices.Sorted(maps.Keys(found.departures)), func(_ context.Context, key string, current records.Record) error {
+		isOfSource := func(entry *fhir.Entry) bool {
+			return slices.ContainsFunc(found.departures[key].Patients, func(patient erasurelist.SourcePatient) bool {
+				return patient.Source == entry.GetSourceName()
+			})
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		log.FormerLists[key] = first
+		if bundle := fhir.ParseBundle(current.Value); bundle != nil && current.IsIncomplete() && slices.ContainsFunc(bundle.Entries, isOfSource) {
+			return errors.New("the patient has left this list, which may still have an edited entry; " +
+				`resolve its conflicts (see "maskstore import conflicts"), and run the command again`)
+		}
 		return nil
 	})
+}
+
+// addFormerLists has the archives destroy the values from before the patients of state left their former charts. The log
+// gets the lists before import's own records, which are stateKeys, lose the patients, so a repetition still knows them.
+func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, state bulk.ErasedState, stateKeys map[string]bool) error {
+	found, err := e.findDepartures(ctx, state.Patients, stateKeys)
 	if err == nil {
-		err = e.addPendingKeys(log, slices.Collect(maps.Keys(found)))
+		err = e.logFormerLists(ctx, log, slices.AppendSeq(found.listUnrecordedKeys(state, log), maps.Keys(found.departures)), found.departures)
 	}
-	for key := range changedKeys {
+	isErased := func(patient erasurelist.SourcePatient) bool { return slices.Contains(state.Patients, patient) }
+	for key := range found.recordKeys {
 		if err == nil {
 			err = bulk.UpdateState(ctx, e.newStore(), key, func(departures *erasurelist.Departures) error {
 				for listKey, departure := range departures.Lists {
@@ -66,6 +105,33 @@ func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, patients [
 		}
 	}
 	return err
+}
+
+// logFormerLists stores the first version of each list with keys that has no erased entry. Unless one of departures proves an earlier one, that is the current version.
+func (e *Eraser) logFormerLists(ctx context.Context, log *erasureLog, keys []string, departures map[string]erasurelist.Departure) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	if log.FormerLists == nil {
+		log.FormerLists = map[string]wire.Version{}
+	}
+	var mutex sync.Mutex
+	err := e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
+		departure, isRecorded := departures[key]
+		first := departure.ETag.ConvertToVersion()
+		hasRestarted := departure.ClusterID != e.ClusterID || current.Version.Less(first) // The versions have begun again since.
+		if !isRecorded || departure.KeepsEntries || hasRestarted {
+			first = current.Version
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		log.FormerLists[key] = first
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return e.addPendingKeys(log, keys)
 }
 
 // addUnfinishedFormerLists is addFormerLists for a repetition. That deletes the bindings of
@@ -82,7 +148,12 @@ func (e *Eraser) addUnfinishedFormerLists(ctx context.Context, log *erasureLog, 
 	if err := e.searchServers(ctx, found); err != nil {
 		return err
 	}
-	return e.addFormerLists(ctx, log, state.Patients, found.stateKeys)
+	boundPatients := maps.Clone(state.BoundPatients)
+	maps.DeleteFunc(boundPatients, func(chartID string, _ []erasurelist.SourcePatient) bool { return !unfinished.HasPatient(chartID) })
+	if err := e.addErasures(ctx, log, bulk.Erasures{SourcePatients: boundPatients}); err != nil {
+		return err
+	}
+	return e.addFormerLists(ctx, log, state, found.stateKeys)
 }
 
 // clearDepartures empties the records of departures from the charts of erasures, once log has those charts' tombstones.

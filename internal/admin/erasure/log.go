@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -41,6 +42,8 @@ type erasureLog struct {
 	// Tombstones has the version that erased each key, in the cluster with ClusterID.
 	ClusterID  string                  `json:"clusterId"`
 	Tombstones map[string]wire.Version `json:"tombstones,omitempty"`
+	// TombstoneEpochs has the epoch of the last map under which each of Tombstones was written or found to be current.
+	TombstoneEpochs map[string]uint64 `json:"tombstoneEpochs,omitempty"`
 	// FormerLists has the first version of each list without an erased patient who had left its chart.
 	FormerLists map[string]wire.Version `json:"formerLists,omitempty"`
 	// PendingKeys are the records whose earlier values the archives have yet to destroy.
@@ -49,6 +52,8 @@ type erasureLog struct {
 	FormerClusterIDs []string `json:"formerClusterIds,omitempty"`
 	// Foreign are the erasures that those clusters have finished. They are unfinished here until a restore adopts them.
 	Foreign bulk.Erasures `json:"foreign,omitzero"`
+	// ForeignFormerKeys are the keys of those clusters' FormerLists.
+	ForeignFormerKeys []string `json:"foreignFormerKeys,omitempty"`
 	// BackupErasures has the start of each erasure that a restored backup follows, by the start of that backup.
 	BackupErasures map[int64][]int64 `json:"backupErasures,omitempty"`
 }
@@ -88,10 +93,15 @@ func (e *Eraser) loadLog() (erasureLog, error) {
 	if log.Tombstones == nil {
 		log.Tombstones = map[string]wire.Version{}
 	}
+	if log.TombstoneEpochs == nil {
+		log.TombstoneEpochs = map[string]uint64{}
+	}
 	return log, err
 }
 
 func (l *erasureLog) addForeignLog(other erasureLog) {
+	formerKeys := slices.AppendSeq(slices.Concat(l.ForeignFormerKeys, other.ForeignFormerKeys), maps.Keys(other.FormerLists))
+	l.ForeignFormerKeys = slices.Compact(slices.Sorted(slices.Values(formerKeys)))
 	l.addForeignErasures(other.Erasures.Merge(other.Foreign))
 	if other.ClusterID != "" {
 		ids := slices.Concat(l.FormerClusterIDs, other.FormerClusterIDs, []string{other.ClusterID})

@@ -19,11 +19,22 @@ import (
 
 // This file repeats erasures, and lists them.
 
+// ErrOutdatedLog means that a repetition has kept values which may be erased data, because they may also be new.
+var ErrOutdatedLog = errors.New("that file may predate an earlier recovery; use its latest copy, or erase the keys again if their values are not new")
+
 // RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and
 // each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive.
+// ErrOutdatedLog, which covers only suspended partitions, follows all of that.
 func (e *Eraser) RepeatErasures(ctx context.Context) error {
-	_, err := e.repeatErasures(ctx)
-	return err
+	ambiguousKeys, err := e.repeatErasures(ctx)
+	return cmp.Or(err, e.checkAmbiguousKeys(slices.DeleteFunc(ambiguousKeys, e.isServed)))
+}
+
+func (e *Eraser) checkAmbiguousKeys(keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the erased keys %q keep values below their tombstones in %s: %w", keys, e.LogPath, ErrOutdatedLog)
 }
 
 // repeatErasures also returns the ambiguousKeys of findStaleKeys.
@@ -62,6 +73,10 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 	}
 	if err == nil {
 		log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures)
+	}
+	if err == nil {
+		_, _, err = e.findStaleKeys(ctx, log) // It dates the tombstones of release 0.6.0.
+		err = cmp.Or(err, e.saveLog(log))
 	}
 	if err == nil {
 		err = e.markErasedPatients(ctx, log.Erasures.Select(bulk.Erasure.IsFinished))
@@ -113,23 +128,20 @@ func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
 		return fmt.Errorf("the partitions are recovered, but erased values may have returned; "+
 			"settle the undecided records, and run the command again: %w", err)
 	}
-	if len(ambiguousKeys) > 0 {
-		return fmt.Errorf("the erased keys %q keep values below their tombstones in %s, which may predate an earlier recovery; "+
-			"use the latest copy of that file, or erase the keys again if their values are not new", ambiguousKeys, e.LogPath)
-	}
-	return nil
+	return e.checkAmbiguousKeys(ambiguousKeys)
 }
 
 // RepeatBeforeResumption is RepeatAfterRecovery for suspended partitions. No client waits for an
 // archive, so it only logs the keys that the archives have to erase. The next repetition sends those.
 func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
 	withoutArchives := *e
-	withoutArchives.defersArchives = true
+	withoutArchives.defersArchives = true // It then returns no ErrOutdatedLog, which the next repetition reports.
 	return withoutArchives.RepeatAfterRecovery(records.WithSuspendedPartitions(ctx))
 }
 
 // findStaleKeys returns the erased keys of suspended partitions that have a lower version than their tombstones, and no new data.
-// In any other partition such a value is ambiguous: clients may have written it after a recovery that log does not know.
+// Such a value is ambiguous if clients may have written it after a recovery that log does not know: in any other partition,
+// and if log has missed the end of an earlier suspension. It records that the other tombstones are current.
 func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys, ambiguousKeys []string, err error) {
 	var mutex sync.Mutex
 	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
@@ -137,19 +149,41 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys, 
 		defer mutex.Unlock()
 		// The version of a choice of settle is above all others, however old its value is.
 		age := provenance.GetSourceVersion(current.Plaintext, current.Version)
+		isServed := e.isServed(key)
+		mayBeNew := isServed || e.hasMissedRecovery(log.TombstoneEpochs[key])
 		switch tombstone := log.Tombstones[key]; {
 		case current.Version == tombstone || !age.Less(tombstone):
+			log.TombstoneEpochs[key] = e.getEpoch()
 		case log.isFromLaterBackup(key, current):
 			log.Tombstones[key] = current.Version // After lost disks, the versions have begun again.
-		case e.isServed(key) && current.Exists():
+			log.TombstoneEpochs[key] = e.getEpoch()
+		case mayBeNew && current.Exists():
 			ambiguousKeys = append(ambiguousKeys, key)
-		case !e.isServed(key):
+		case !mayBeNew || (!isServed && current.Version.IsZero()):
 			staleKeys = append(staleKeys, key)
 		}
 		return nil
 	})
 	slices.Sort(ambiguousKeys)
 	return staleKeys, ambiguousKeys, err
+}
+
+// getEpoch returns 0 in a cluster without servers.
+func (e *Eraser) getEpoch() uint64 {
+	if e.Store == nil {
+		return 0
+	}
+	return e.Store.Map().Epoch
+}
+
+// hasMissedRecovery reports whether a recovery before the last one may have ended without a repetition that
+// has reached a tombstone from tombstoneEpoch. That repetition runs in the epoch before the suspension's end.
+func (e *Eraser) hasMissedRecovery(tombstoneEpoch uint64) bool {
+	if e.Store == nil {
+		return false
+	}
+	recovery := &e.Store.Map().Recovery
+	return len(recovery.RecoveryIDs) > 1 && tombstoneEpoch+1 < recovery.ResumedEpoch
 }
 
 // isServed reports whether clients can write key. They cannot in a cluster without servers.

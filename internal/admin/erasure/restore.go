@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
@@ -137,6 +138,9 @@ func (e *Eraser) AdoptErasures(ctx context.Context, backup Backup) error {
 		if err := e.addStateKeys(ctx, &log, state, found); err != nil {
 			return err
 		}
+		if err := a.addForeignFormerLists(ctx, adopted); err != nil {
+			return err
+		}
 		return a.deleteCopies(ctx, adopted, found.listErasedKeys())
 	}
 	if _, err := e.destroyData(ctx, &log, adopted, deleteRecords, true); err != nil {
@@ -177,6 +181,28 @@ func (a *adoption) selectUneditedTargets(ctx context.Context, pending bulk.Erasu
 		return nil
 	})
 	return edited.selectUnfoundTargets(), err
+}
+
+// addForeignFormerLists has the archives destroy the earlier values of the lists that erased patients have left in
+// other clusters. It omits a list that no restore has written, because that may be another person's.
+func (a *adoption) addForeignFormerLists(ctx context.Context, adopted bulk.Erasures) error {
+	if len(adopted.Patients) == 0 {
+		return nil
+	}
+	var mutex sync.Mutex
+	var restoredKeys []string
+	err := a.visitRecords(ctx, a.log.ForeignFormerKeys, func(_ context.Context, key string, current records.Record) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if provenance.Decode(current.Plaintext).DefaultWriteID != 0 {
+			restoredKeys = append(restoredKeys, key)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.logFormerLists(ctx, a.log, restoredKeys, nil)
 }
 
 // deleteCopies logs a version for each key of adopted, below which the archives keep no value.

@@ -18,7 +18,7 @@ import (
 // addDeparture notes that patient leaves the chart with chartID. The caller holds s.stageMutex, or runs alone.
 func (s *bindingStage) addDeparture(chartID string, patient fhir.SourcePatient) {
 	if !s.erasures.HasPatient(chartID) {
-		s.departures[chartID] = append(s.departures[chartID], erasurelist.SourcePatient{Source: s.source.Name, IDHash: uint64(patient)})
+		s.departures[chartID] = append(s.departures[chartID], newSourcePatient(s.source.Name, patient))
 	}
 }
 
@@ -29,13 +29,15 @@ func (s *bindingStage) storeDepartures(ctx context.Context) error {
 		return nil
 	}
 	listKeys := map[string][]string{} // by chart ID; a source keeps the ledger of each list that it has ever written
+	hasConflict := map[string]bool{}  // by key
 	err := visitShards(ctx, s.options.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
 		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.source.Name, shard))
 		s.stageMutex.Lock()
 		defer s.stageMutex.Unlock()
-		for key := range stored.Ledgers {
+		for key, ledger := range stored.Ledgers {
 			if chartID := chart.ParsePatientID(key); len(s.departures[chartID]) > 0 {
 				listKeys[chartID] = append(listKeys[chartID], key)
+				hasConflict[key] = len(ledger.Conflicts) > 0
 			}
 		}
 		return encodedBytes, err
@@ -45,7 +47,9 @@ func (s *bindingStage) storeDepartures(ctx context.Context) error {
 	}
 	return bulk.RunTasks(ctx, s.options.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
 		for _, chartID := range slices.Sorted(maps.Keys(listKeys)) {
-			err := submit(bulk.Task{Run: func(ctx context.Context) error { return s.storeChartDepartures(ctx, chartID, listKeys[chartID]) }})
+			err := submit(bulk.Task{Run: func(ctx context.Context) error {
+				return s.storeChartDepartures(ctx, chartID, listKeys[chartID], hasConflict)
+			}})
 			if err != nil {
 				return err
 			}
@@ -54,7 +58,7 @@ func (s *bindingStage) storeDepartures(ctx context.Context) error {
 	})
 }
 
-func (s *bindingStage) storeChartDepartures(ctx context.Context, chartID string, listKeys []string) error {
+func (s *bindingStage) storeChartDepartures(ctx context.Context, chartID string, listKeys []string, hasConflict map[string]bool) error {
 	etags := map[string]erasurelist.ETag{}
 	for _, key := range listKeys {
 		list, err := s.store.ReadIfDecryptable(ctx, key)
@@ -75,7 +79,9 @@ func (s *bindingStage) storeChartDepartures(ctx context.Context, chartID string,
 					patients = append(patients, patient)
 				}
 			}
-			departures.Lists[key] = erasurelist.Departure{ClusterID: s.ClusterID, ETag: etag, Patients: patients, Generation: s.getGeneration(key)}
+			departures.Lists[key] = erasurelist.Departure{
+				ClusterID: s.ClusterID, ETag: etag, Patients: patients, Generation: s.getGeneration(key), KeepsEntries: hasConflict[key],
+			}
 		}
 		next.Value, err = bulk.EncodeState(&departures)
 		return next, err

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/records"
@@ -26,6 +27,8 @@ type chartEraser struct {
 	mutex     sync.Mutex // guards the following
 	listKeys  map[string]bool
 	stateKeys map[string]bool
+	// See bulk.ErasedState for the following.
+	boundPatients, formerLists map[string][]erasurelist.SourcePatient
 }
 
 // sourceEraser is the part of a chartEraser for one source.
@@ -46,6 +49,7 @@ func (c *Cluster) EraseCharts(
 	e := &chartEraser{
 		store: &bulk.StateStore{Cluster: c.Cluster, Options: options}, erasures: erasures,
 		listKeys: map[string]bool{}, stateKeys: map[string]bool{},
+		boundPatients: map[string][]erasurelist.SourcePatient{}, formerLists: map[string][]erasurelist.SourcePatient{},
 	}
 	registered, err := readSources(ctx, e.store, "")
 	if err != nil {
@@ -54,7 +58,7 @@ func (c *Cluster) EraseCharts(
 	var sources []*sourceEraser
 	for _, source := range registered {
 		s := &sourceEraser{chartEraser: e, name: source.Name, formerCharts: map[fhir.SourcePatient][]string{}}
-		for _, step := range []func(context.Context) error{s.fenceCommand, s.findShards, s.findUndoLogs} {
+		for _, step := range []func(context.Context) error{s.fenceCommand, s.findShards, s.findFormerLists, s.findUndoLogs} {
 			if err := step(ctx); err != nil {
 				return err
 			}
@@ -63,10 +67,13 @@ func (c *Cluster) EraseCharts(
 	}
 	chartShards, err := e.findChartShards(ctx, slices.ContainsFunc(sources, func(s *sourceEraser) bool { return s.state.IsUnfinished }))
 	if err == nil {
-		state := bulk.ErasedState{ListKeys: slices.Sorted(maps.Keys(e.listKeys)), StateKeys: slices.Sorted(maps.Keys(e.stateKeys))}
+		state := bulk.ErasedState{
+			ListKeys: slices.Sorted(maps.Keys(e.listKeys)), StateKeys: slices.Sorted(maps.Keys(e.stateKeys)),
+			BoundPatients: e.boundPatients, FormerLists: e.formerLists,
+		}
 		for _, s := range sources {
 			for patient := range s.formerCharts {
-				state.Patients = append(state.Patients, erasurelist.SourcePatient{Source: s.name, IDHash: uint64(patient)})
+				state.Patients = append(state.Patients, newSourcePatient(s.name, patient))
 			}
 		}
 		err = prepare(state)
@@ -158,9 +165,40 @@ func (s *sourceEraser) findShards(ctx context.Context) error {
 				continue
 			}
 			s.shards.AddShard(shard)
+			if binding.ChartID != "" {
+				s.boundPatients[binding.ChartID] = append(s.boundPatients[binding.ChartID], newSourcePatient(s.name, patient))
+			}
 			s.formerCharts[patient] = binding.ListHeldCharts()
 			for _, revision := range binding.History {
 				s.formerCharts[patient] = append(s.formerCharts[patient], revision.Previous.ListHeldCharts()...)
+			}
+		}
+		return encodedBytes, err
+	})
+}
+
+func newSourcePatient(source string, patient fhir.SourcePatient) erasurelist.SourcePatient {
+	return erasurelist.SourcePatient{Source: source, IDHash: uint64(patient)}
+}
+
+// findFormerLists follows findShards. It reads the ledger again only if a patient has left a chart that is not erased.
+func (s *sourceEraser) findFormerLists(ctx context.Context) error {
+	leavers := map[string][]erasurelist.SourcePatient{} // by chart ID
+	for patient, chartIDs := range s.formerCharts {
+		for _, chartID := range slices.DeleteFunc(slices.Clone(chartIDs), s.erasures.HasPatient) {
+			leavers[chartID] = append(leavers[chartID], newSourcePatient(s.name, patient))
+		}
+	}
+	if len(leavers) == 0 {
+		return nil
+	}
+	return visitShards(ctx, s.store.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
+		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.name, shard))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for key := range stored.Ledgers {
+			if patients := leavers[chart.ParsePatientID(key)]; len(patients) > 0 {
+				s.formerLists[key] = append(s.formerLists[key], patients...)
 			}
 		}
 		return encodedBytes, err

@@ -12,7 +12,9 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/erasure"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/records"
@@ -94,29 +96,102 @@ func TestRepetitionOfAnUnfinishedErasureFindsTheFormerChart(t *testing.T) {
 	checkFormerList(t, f.eraser.LogPath)
 }
 
+// s1erase-4
 func TestErasureFindsTheFormerChartOfAMoveWithoutADeparture(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1erase-4", "the log lacks the former list", func(t *testing.T) {
-		f := newErasureFixture(t)
-		delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
-		f.erasePatient()
-		checkFormerList(t, f.eraser.LogPath)
-	})
+	f := newErasureFixture(t)
+	delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
+	f.erasePatient()
+	checkFormerList(t, f.eraser.LogPath)
 }
 
-func TestAdoptedErasureCoversTheFormerChartInAnEarlierBackup(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1erase-5", "expected nothing of the erased patient", func(t *testing.T) {
-		f := erasureFixture{testCluster: newNamedCluster(t, "first")}
-		f.eraser = f.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
-		lines := []string{formatPatient(7, "secret-name", 1940), formatAllergy("a", 7, "secret-1")}
-		f.checkConflicts(f.addPatientMap(f.newImport("north", lines...), "7,2"))
-		earlier := f.beginBackup().Finish()
-		move := f.addPatientMap(f.newImport("north", lines...).markComplete(), "7,0")
-		f.checkConflicts(move.resolveConflicts(merge.ConfirmIdentity, f.checkConflicts(move, identityReason)...))
+// misfiledFixture has a patient in the chart 2, which has a client's list too, and a backup of that state.
+type misfiledFixture struct {
+	erasureFixture
+	earlier *backup.Backup
+}
+
+var misfiledLines = []string{formatPatient(7, "secret-name", 1940), formatAllergy("a", 7, "secret-1")}
+
+const clientListKey = "Patient/2/Condition"
+
+func newMisfiledFixture(t *testing.T) misfiledFixture {
+	f := misfiledFixture{erasureFixture: erasureFixture{testCluster: newNamedCluster(t, "first")}}
+	f.eraser = f.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,2"))
+	f.Memory.EditValue(clientListKey, true, func([]byte) []byte { return []byte(conditionList) })
+	f.earlier = f.beginBackup().Finish()
+	return f
+}
+
+func (f misfiledFixture) movePatient() {
+	move := f.addPatientMap(f.newImport("north", misfiledLines...).markComplete(), "7,0")
+	move.ReviewedChartIDs = []string{"2"}
+	f.checkConflicts(move.resolveConflicts(merge.ConfirmIdentity, f.checkConflicts(move, identityReason)...))
+}
+
+// s1erase-5
+func TestRestoreSkipsAnErasedPatientsListsInTheFormerChart(t *testing.T) {
+	f := newMisfiledFixture(t)
+	f.movePatient()
+	f.erasePatient()
+	target, restorer := f.newRestorer(t)
+	if _, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{}); !errors.Is(err, backup.ErrMarkedLists) {
+		t.Errorf("error = %v, expected ErrMarkedLists", err)
+	}
+	target.checkErased()
+	target.checkIncompleteMark(formatKey(2), true)
+	if value := target.Memory.Records[clientListKey].Value; string(value) != conditionList {
+		t.Errorf("%s is %q, expected the client's list", clientListKey, value)
+	}
+	f.restoreUnlessOtherPerson(f.earlier)
+	if _, err := f.Restore(t.Context(), f.earlier, backup.RestoreOptions{Overwrite: true}); !errors.Is(err, backup.ErrOtherPerson) {
+		t.Errorf("error = %v, expected ErrOtherPerson", err)
+	}
+	f.checkErased()
+}
+
+// s1erase-5
+func TestAdoptedErasureCoversAFormerChartThatWasRestoredEarlier(t *testing.T) {
+	f := newMisfiledFixture(t)
+	target, restorer := f.newRestorer(t)
+	_, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{})
+	requireNoError(t, err)
+	f.movePatient()
+	f.erasePatient()
+	if _, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{}); !errors.Is(err, erasure.ErrUnadopted) {
+		t.Errorf("error = %v, expected ErrUnadopted while the former chart has the patient", err)
+	}
+	_, err = restorer.Restore(t.Context(), f.beginBackup().Finish(), backup.RestoreOptions{})
+	requireNoError(t, err)
+	target.checkErased()
+	checkFormerList(t, restorer.ErasureLogPath)
+}
+
+func TestRestoreReturnsTheFormerChartFromABackupThatFollowsTheMove(t *testing.T) {
+	f := newMisfiledFixture(t)
+	f.movePatient()
+	later := f.beginBackup().Finish()
+	f.erasePatient()
+	target, restorer := f.newRestorer(t)
+	_, err := restorer.Restore(t.Context(), later, backup.RestoreOptions{})
+	requireNoError(t, err)
+	target.checkErased()
+	target.checkIncompleteMark(formatKey(2), false)
+}
+
+func TestRestoredLedgerHasNoErasedPatientInTheFormerChart(t *testing.T) {
+	knownbug.ExpectFailure(t, "s1erase-5", "expected no binding", func(t *testing.T) {
+		f := newMisfiledFixture(t)
+		f.movePatient()
 		f.erasePatient()
 		target, restorer := f.newRestorer(t)
-		if _, err := restorer.Restore(t.Context(), earlier, backup.RestoreOptions{}); !errors.Is(err, erasure.ErrUnadopted) {
+		if _, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{}); !errors.Is(err, backup.ErrMarkedLists) {
 			requireNoError(t, err)
-			target.checkErased()
+		}
+		key := formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("7")))
+		shard, _, err := bulk.DecodeState[ledgerShard](target.Memory.Records[key].Plaintext)
+		if len(shard.Bindings) > 0 || err != nil {
+			t.Errorf("the bindings are %v, error %v; expected no binding", shard.Bindings, err)
 		}
 	})
 }

@@ -80,6 +80,7 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 		evidence:  map[string]chartEvidence{},
 
 		savedReassignments: map[string]int64{},
+		hasErasedEntries:   map[string]bool{},
 	}
 	if err := guard.checkUnfinishedBindingChanges(ctx); err != nil {
 		return guard, err
@@ -104,13 +105,15 @@ type ledgerGuard struct {
 
 	contradictedCharts sync.Map         // has those of foreignCharts that provably have another person
 	savedReassignments map[string]int64 // the backup's identity.Chart.ReassignedAt by chart ID, unless it is 0
+	hasErasedEntries   map[string]bool  // by the key of a list of the backup; see addErasedLists
 
 	evidenceMutex sync.Mutex
 	evidence      map[string]chartEvidence // by chart ID
 
-	mutex     sync.Mutex
-	isCopied  map[string]bool // by source
-	isFlagged map[restoredPart]bool
+	mutex        sync.Mutex
+	isCopied     map[string]bool // by source
+	isFlagged    map[restoredPart]bool
+	leftoverKeys []string // see ListErasedLeftovers
 }
 
 // restoredPart is a set of records whose writes cause the same conflicts.
@@ -124,6 +127,9 @@ func (s *ledgerGuard) FinishRecord(ctx context.Context, key string, outcome bulk
 	keepsOtherValue := outcome != bulk.OutcomeStored && outcome != bulk.OutcomeIdentical
 	if strings.HasPrefix(key, "Patient/") && keepsOtherValue {
 		s.hasSkippedList.Store(true)
+	}
+	if s.hasErasedEntries[key] && outcome == bulk.OutcomeIdentical {
+		return s.checkErasedLeftover(ctx, key)
 	}
 	source, path := bulk.ParseStateKey(key)
 	if path != bulk.SourceStatePath || s.HasSelection || s.IsOwnBackup {

@@ -77,6 +77,9 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			if isShard {
 				s.addSavedCharts(record.Plaintext, hasOverlap)
 			}
+			if len(s.ErasedPatients) > 0 && isLedgerShardKey(record.Key) {
+				s.addErasedLists(record)
+			}
 			if hasOverlap && isList {
 				s.addOverlappedList(record.Plaintext, overlappedSources)
 			}

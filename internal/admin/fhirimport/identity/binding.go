@@ -22,8 +22,8 @@ import (
 // Objection is the reason why a binding is blocked. Its values are stored.
 type Objection uint8
 
-// The values of Objection. The last three are disputes, which only an operator ends. The others also end when
-// the source claims another chart or supplies a matching Patient.
+// The values of Objection. ChangedPerson, MixedChart and Inconsistent are disputes, which only an operator ends.
+// The others also end when the source claims another chart or supplies a matching Patient.
 const (
 	NoObjection   Objection = iota
 	Moved                   // the patient is bound to another chart than the claimed one
@@ -33,9 +33,10 @@ const (
 	ChangedPerson           // the source has described two persons under this patient's ID
 	MixedChart              // the bound chart also has another person
 	Inconsistent            // the ledger has a dispute from before bindings, or entries in several charts
+	Erased                  // the patient was bound to a chart that is erased
 )
 
-func (o Objection) isDispute() bool { return o >= ChangedPerson }
+func (o Objection) isDispute() bool { return o >= ChangedPerson && o != Erased }
 
 // State is the part of a Binding that an undo reverts. The zero State is that of an unknown patient.
 type State struct {
