@@ -21,5 +21,5 @@ The state already has the periods, follows undos and is part of backups. So no f
 **Cost.** A search of a list without entries takes one more read, or one for each source that lacks the type. All of a source's patients share that record, so such searches fail while its group is unavailable. The time was not measured.
 If clients or a source without Patients keep a type, an operator must run `import --empty-type` once for each source of Patients. Without a manifest, the first resource of a type needs `--type` in the earlier exports, or a complete export.
 
-**Limits.** A state that records no types counts as having all, so that an upgrade fails no search. That is the state of a source that only release 0.6.0 or an earlier one has imported, or whose exports were all misdated.
+**Limits.** A state that records no types counts as having all, so that an upgrade fails no search. That is the state of a source that only release 0.6.0 or an earlier one has imported.
 The same holds for an absent state, and for a `Patient` that only clients have written. The record interfaces answer "not found" for an absent list, which is no statement about the patient.

@@ -136,6 +136,9 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 	hasSince := !r.options.Since.IsZero()
 	isKnownPeriod := hasSince || r.plan.Options.IsComplete || r.isFirstExport(export)
 	// A date in the future would hide every gap until then.
+	if export.IsMisdated() && r.isFirstExport(export) {
+		return coverage{otherTypes: {{}}}
+	}
 	if !r.plan.HasExport() || !isKnownPeriod || export.IsMisdated() {
 		return nil
 	}

@@ -2,6 +2,9 @@ package fhirimport
 
 import (
 	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // checkExported checks whether an empty allergy list is an answer for patient 0.
@@ -69,6 +72,28 @@ func TestManifestWithoutATypeParameterCoversEveryType(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)).markComplete().addManifest())
 	c.checkExported(true)
+}
+
+func TestMisdatedFirstExportCoversOnlyItsOwnTypes(t *testing.T) {
+	c := newMemoryCluster(t)
+	first := c.setDay(c.newImport("north", formatPatient(0, "A", 1940)), 1).markComplete()
+	first.ExportedAt = getDay(20)
+	c.checkConflicts(first)
+	c.checkExported(false)
+}
+
+// 0.6 user-16: release 0.6.0 has not recorded whether an export had a _type.
+func TestKnownBugSourceOfAnEarlierReleaseCountsAsExportingEveryType(t *testing.T) {
+	knownbug.ExpectFailure(t, "0.6 user-16", "expected an exported type: false", func(t *testing.T) {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)).markComplete())
+		store := &bulk.StateStore{Cluster: c.Connection}
+		requireNoError(t, bulk.UpdateState(t.Context(), store, formatSourceKey("north"), func(state *sourceState) error {
+			delete(state.Runs[0].Coverage, otherTypes)
+			return nil
+		}))
+		c.checkExported(false)
+	})
 }
 
 func TestInterruptedFirstExportOfATypeIsNoAnswer(t *testing.T) {
