@@ -24,8 +24,12 @@ The terms keeper, which already has every member's report, then undoes the mark 
 | The position is not behind | The witnesses return as snapshots from before the advance | `snapshot-with-older-terms-is-intact` |
 | The volume is the latest replaced directory | A copy of a reinstated volume returns after later writes | `any-replaced-directory-is-intact` |
 | b+1 witnesses that have kept their terms | The voters lose their disks between a floor's bound and its advance | `floor-needs-no-witness` |
+| The term is at least the map's lowest | `recover` or `settle` has given the replacements floors, which needs no witness | `reinstatement-ignores-commands` |
 
-The last condition costs no progress. It fails only if at most b + (n-q) = x-1 members have kept their terms, and then no floor can be bounded either.
+A command's floor is the lowest term of the map that it has signed, so that map is its witness. If no member and no agent has the map, all evidence of the floor has left with the replacements,
+and the inputs equal those of replacements that never had one. That is [case 2 of KB9](shared-positions.md#what-remains-of-kb9).
+
+The condition on witnesses costs no progress. It fails only if at most b + (n-q) = x-1 members have kept their terms, and then no floor can be bounded either.
 
 ## What remains
 

@@ -34,13 +34,14 @@ so that would apply after every power loss, and one liar could then block all of
 
 ## What remains of KB9
 
-Let w be an acknowledged write that the snapshots of most of a group lack. The old disks are detected unless one of these holds:
+Let w be an acknowledged write that the snapshots of several sites lack, and that at most b of the members that answer still show. The old disks are detected unless one of these holds:
 
 1. **No table is later than the snapshots.** No agent ran between w and the failure, or the failure came within about three seconds: a poll, an exchange and a save.
 2. **No later table is reachable.** Every server and agent that has one is silent, lies or was restored too. A server whose table stays unreadable for 30 s is silent in this sense.
    A table whose signer is revoked or expired counts as a lie, because a thief can sign any position, and could otherwise make every disk old.
 
 Neither case can be detected. Take the twin run in which the disks are not restored: nobody writes w, everything loses power at the moment of the snapshots, and the at most b members that hold w in the first run are liars that forge it.
+A member that hides w in the first run is a correct one without w in the twin, and a silent one is silent there too.
 Restored servers have the same bytes in both runs, including their tables. In case 1 all other tables and the agents' files are equal too. In case 2 those that differ belong to processes that can be equally silent in the twin, or to its liars.
 So the deciding agent gets the same replies. The twin is inside the fault model, where the group must serve again and must not return w. The agent therefore serves the old value in the first run too.
 With more than b correct holders of w, the catch-up's read does not fall below w anyway.

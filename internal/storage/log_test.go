@@ -101,3 +101,18 @@ func TestCorrectValueRepairsOneBitAndNeverTwo(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashBetweenTheRenamesOfANewDirectoryIDIsNoLoss(t *testing.T) {
+	for _, name := range manifestNames {
+		directory := t.TempDir()
+		l, _ := startLog(t, directory)
+		earlier, err := os.ReadFile(filepath.Join(directory, name))
+		requireNoError(t, errors.Join(err, l.ChangeDirectoryID(7), l.Close()))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name), earlier, 0o600))
+		l, _ = startLog(t, directory)
+		if id := l.GetPosition().DirectoryID; id != 7 {
+			t.Errorf("with an earlier %s the directory ID is %d, expected 7", name, id)
+		}
+		requireNoError(t, l.Close())
+	}
+}

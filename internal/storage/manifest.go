@@ -117,10 +117,18 @@ func (l *Log) loadManifest() error {
 		newest = slices.MaxFunc(copies, func(a, b manifest) int { return cmp.Compare(a.generation, b.generation) })
 	}
 	l.setManifest(newest)
-	if slices.ContainsFunc(copies, func(m manifest) bool { return m.formatVersion > 1 && m.directoryID != l.manifest.directoryID }) {
+	isForeign := func(m manifest) bool {
+		return m.formatVersion > 1 && m.directoryID != newest.directoryID && !m.precedesIDChange(newest)
+	}
+	if slices.ContainsFunc(copies, isForeign) {
 		l.recovery.loss = fmt.Errorf("%w: %s and %s belong to different directories", ErrCorrupt, manifestNames[0], manifestNames[1])
 	}
 	return nil
+}
+
+// precedesIDChange reports whether next is what ChangeDirectoryID makes of m. A crash between the two renames leaves both.
+func (m manifest) precedesIDChange(next manifest) bool {
+	return next.generation == m.generation+1 && slices.Equal(m.segments, next.segments) && bytes.Equal(m.metadata, next.metadata)
 }
 
 // setManifest requires that saved is durable.

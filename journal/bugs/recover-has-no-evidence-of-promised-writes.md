@@ -1,11 +1,16 @@
-# `recover` serves an overwritten value although two survivors had promised the later writes
+# `recover` served an overwritten value although two survivors had promised the later writes
 
-- **IDs:** 0.6 regressions-2, listed-25. **Promises:** T6 and T7 hold, because the record is listed as "may be stale". **Status:** open; no rule of `recover` can fix it.
+- **IDs:** 0.6 regressions-2, listed-25. **Promises:** T6 and T7 held, because the record was listed as "may be stale". **Status:** fixed where a survivor has saved a trace of a later write.
 - **Found by:** a model-run tester of regressions, on real processes.
-- **Symptom:** Two members get only the Prepares of two conditional writes. Seven disks are lost, and the last returns from a snapshot. After `recover --accept-data-loss`, a read returns the old value. Release 0.4.0 left the record undecided.
-- **Cause:** Promises are only in memory, so the survivors' restart erases the last trace of the writes.
-- **Proof:** Take the run without the two writes, and with the same losses. A Prepare appends nothing and changes no term, so the three surviving disks hold the same records and terms in both runs.
-  Disk positions show that the snapshot is old, but not which record has changed. `recover` must therefore treat this record like every unchanged one, and leaving all of those undecided is no recovery.
-- **Why promises stay in memory:** Durable promises would cover this schedule, for one more fsync in each conditional write. They would not cover the class:
-  a write needs only eight members, so both survivors may miss the Prepare too, and a plain write leaves no promise at all. This was decided on paper, and not built.
-- **Test:** the expected failure `TestRecoveryLeavesARecordWithPromisedWritesUndecided`.
+- **Symptom:** Two members get only the Prepares of two conditional writes. Seven disks are lost, and the last returns from a snapshot. After `recover --accept-data-loss`, a read returned the old value. Release 0.4.0 left the record undecided.
+- **Cause:** Promises are only in memory, so the survivors' restart erased the last trace of the writes.
+- **Fix:** A server [saves such traces](../missed-writes.md) in the background, and `recover` leaves the record undecided.
+- **Tests:** internal/harness/simulation/promised_writes_test.go. `TestRecoveryLeavesARecordWithAnUnseenWriteUndecided` is the expected failure for the rest.
+
+## What remains
+
+1. **No survivor has received a Prepare or a Commit of the write.** A write needs only eight members, so this can happen without any further fault. In the twin run nobody writes the record, and the same disks are lost.
+   The survivors' disks and memories are equal in both runs. Disk positions show that a snapshot is old, but not which record has changed. So `recover` must treat this record like every unchanged one, and leaving all of those undecided is no recovery.
+   Release 0.4.0 served the old value here too.
+2. **The survivors crash before they have saved the trace,** which takes up to about a second, or have since missed over 3,072 other writes, or the file is damaged. Release 0.4.0 synced each promise, and so had no such window.
+   Closing it needs an fsync before the reply to each Prepare. That was not built, because case 1 gives the same result when the survivors crash one round trip earlier.

@@ -10,6 +10,7 @@ type Record struct {
 	Version     string   `json:"version,omitempty"`
 	HolderIDs   []string `json:"holders,omitempty"`
 	DisputerIDs []string `json:"higher_version_on,omitempty"`
+	WitnessIDs  []string `json:"lost_write_reported_by,omitempty"`
 }
 
 // DescribeRecord decrypts the key of found.
@@ -17,6 +18,6 @@ func DescribeRecord(keyring *envelope.Keyring, found RecoveredRecord) Record {
 	plaintext, _ := openValue(keyring, found.Record, found.Version.ETag(), found.Value) // The ID alone then names the record.
 	return Record{
 		RecordID: found.Record.String(), Key: plaintext.Key, Verdict: found.Verdict,
-		Version: formatVersion(found.Version), HolderIDs: found.HolderIDs, DisputerIDs: found.DisputerIDs,
+		Version: formatVersion(found.Version), HolderIDs: found.HolderIDs, DisputerIDs: found.DisputerIDs, WitnessIDs: found.WitnessIDs,
 	}
 }

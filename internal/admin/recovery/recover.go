@@ -82,6 +82,8 @@ type RecoveredRecord struct {
 	Value   []byte       // its stored bytes, if any server supplied them
 	// HolderIDs have that version, and DisputerIDs a higher one.
 	HolderIDs, DisputerIDs []string
+	// WitnessIDs know of a later write that no server holds.
+	WitnessIDs []string
 }
 
 // Summary counts what Recover did or, in a dry run, would do.

@@ -93,7 +93,8 @@ func (p *partitionRecovery) reportRecord(outcome *recordOutcome, c copies, value
 	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !auxiliary.IsRegisterVersion(version) {
 		return p.recovery.options.ReportRecord(RecoveredRecord{
 			Record: outcome.record, Verdict: outcome.verdict, Version: version, Value: value,
-			HolderIDs: p.selectIDs(func(index int) bool { return !version.IsZero() && c.lists(index, version) }),
+			WitnessIDs: outcome.witnessIDs,
+			HolderIDs:  p.selectIDs(func(index int) bool { return !version.IsZero() && c.lists(index, version) }),
 			DisputerIDs: p.selectIDs(func(index int) bool {
 				return c[index] != nil && !verdict.Covers(&wire.ListEntry{Committed: version}, c[index])
 			}),

@@ -39,6 +39,8 @@ type recordOutcome struct {
 	ahead    quorum.Set // those of them that may have a dropped version
 	// outranksOthers means that servers list older values in higher ballots, so version needs a new ballot.
 	outranksOthers bool
+	// witnessIDs have a trace of a later write that no server holds.
+	witnessIDs []string
 }
 
 // needsVerdict reports whether this run judges a record or partition that is not active on the members in inactive.
@@ -52,6 +54,7 @@ func (p *partitionRecovery) mayBeStale(outcome *recordOutcome) bool {
 
 // recoverPage recovers the records from the cursor of pager to end, which is as far as every server's page reaches.
 func (p *partitionRecovery) recoverPage(pager *scan.Pager) (end wire.RecordID, err error) {
+	pager.AsksMissedWrites = true
 	pages := p.listAllPages(pager)
 	if err := p.checkPages(pages); err != nil {
 		return end, err
@@ -70,6 +73,7 @@ func (p *partitionRecovery) recoverPage(pager *scan.Pager) (end wire.RecordID, e
 	makesProgress := end == verdict.LastRecordID
 	for record := range verdict.IterateRecords(pages, end) {
 		outcome := p.judgeRecord(record, getCopies(pages, record), reread[record])
+		p.disputeMissedWrite(outcome, pages)
 		outcomes, makesProgress = append(outcomes, outcome), makesProgress || !outcome.version.IsZero()
 	}
 	if !makesProgress {
@@ -205,6 +209,24 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) 
 	}
 	outcome.verdict = p.judgeVersion(c, outcome.version)
 	return outcome
+}
+
+// disputeMissedWrite leaves a record undecided if a server has a trace of a later write.
+// It spares a record without a version, because settle would need a key that no copy can supply.
+func (p *partitionRecovery) disputeMissedWrite(outcome *recordOutcome, pages []*wire.Reply) {
+	if outcome.verdict != VerdictMayBeStale || outcome.version.IsZero() {
+		return
+	}
+	isHigher := func(write wire.MissedWrite) bool {
+		return write.Record == outcome.record && write.IsAbove(outcome.version)
+	}
+	isWitness := func(page *wire.Reply) bool {
+		return page != nil && slices.ContainsFunc(page.Control.MissedWrites, isHigher)
+	}
+	if slices.ContainsFunc(pages, isWitness) {
+		outcome.witnessIDs = p.selectIDs(func(index int) bool { return isWitness(pages[index]) })
+		outcome.verdict = VerdictUndecided
+	}
 }
 
 // addActivations counts the outcomes, and adds the partition to the activations of the members that have every record.

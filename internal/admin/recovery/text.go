@@ -69,6 +69,9 @@ func (r Record) String() string {
 	if len(r.HolderIDs) > 0 {
 		text += fmt.Sprintf("  version %s on %s", r.Version, strings.Join(r.HolderIDs, ","))
 	}
+	if len(r.WitnessIDs) > 0 {
+		text += "  lost write reported by " + strings.Join(r.WitnessIDs, ",")
+	}
 	if len(r.DisputerIDs) > 0 {
 		text += "  higher version on " + strings.Join(r.DisputerIDs, ",")
 	}

@@ -43,6 +43,10 @@ var reinstatementMutations = []Mutation{
 		Old: " || !isFirstOpening(reported) {", New: " {",
 	},
 	{
+		Name: "reinstatement-ignores-commands", File: "repair/terms/partition.go", Test: "TestVolumesAreOldAfterARecoveryHasSetFloors",
+		Old: "p.minTerm = r.minTerm", New: "p.minTerm = 0",
+	},
+	{
 		Name: "floor-needs-no-witness", File: "repair/terms/partition.go", Test: "TestFloorWaitsForMembersThatHaveKeptTheirTerms",
 		Old: "min(m.partition.completeTerm, m.partition.witnessedTerm)", New: "m.partition.completeTerm",
 	},

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
@@ -128,6 +129,22 @@ func TestCopiesOfReinstatedVolumesAreOld(t *testing.T) {
 	mountVolumes(members...)
 	s.requireRecovery(first)
 	s.runFor(2 * maintenancePeriod)
+	s.writeToAll()
+	s.requireOldVolumes(members)
+}
+
+// recover sets floors without a witness, so no original directory has their term.
+func TestVolumesAreOldAfterARecoveryHasSetFloors(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.startAgent(agent.Options{Positions: positionTable{}})
+	s.writeToAll()
+	members := s.servers[:10]
+	unmountVolumes(members...)
+	s.forgetLostWrites()
+	activatePartition(members, 0)
+	s.runFor(2 * time.Second)
+	_, err := s.runRecover(recovery.RecoverOptions{})
+	s.require(err == nil, "recover failed: %v", err)
 	s.writeToAll()
 	s.requireOldVolumes(members)
 }

@@ -74,6 +74,7 @@ func (r *Replica) Maintain(now time.Duration) error {
 	}
 	m.observedSyncCount = r.syncCount.Load()
 	r.savePositionTable(now)
+	r.maintainMissedWrites(now)
 	r.scrubStep(now)
 	if cap(m.valueBuffer) > maxCompactionStepBytes {
 		m.valueBuffer = nil

@@ -67,6 +67,9 @@ func (r *Replica) makePromise(
 		reply.Promise = p.acceptor.GetPromise(record)
 	default:
 		reply.Promise, status = p.acceptor.PromiseExclusive(record, request.Minimum)
+		if status == wire.StatusOK {
+			r.missedWrites.addPromise(now, request.Record, getHighestVersion(&committed.version, pending), request.TicketID)
+		}
 	}
 	reply.Counter = highestCounter
 	reply.PendingCount = uint32(len(pending))
@@ -76,6 +79,13 @@ func (r *Replica) makePromise(
 	}
 	reply.HasPage = request.Kind == wire.KindQuery
 	return fillPage(reply, request, committed, pending, viewOfWriter), status
+}
+
+func getHighestVersion(committed *wire.Version, pending []pendingVersion) wire.Version {
+	if len(pending) > 0 {
+		return pending[len(pending)-1].version
+	}
+	return *committed
 }
 
 // surveyVersions includes the pending versions that await fsync, because the server will acknowledge them.

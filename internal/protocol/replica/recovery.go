@@ -41,6 +41,9 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 		reply.State, reply.Control = p.getState(), &wire.ControlReply{BootID: r.bootID.Load(), HasReadErrors: r.hasReadErrors(control.Partitions[0])}
 		reply.Control.Entries, reply.Control.More = p.listRecords(r.getReaderView(),
 			newListFilter(request), int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
+		if request.AsksMissedWrites {
+			reply.Control.MissedWrites = r.listMissedWrites(control.Partitions[0], request.Record)
+		}
 		if request.AsksListDigest {
 			reply.Control.ListDigest, reply.Control.Entries = wire.ComputeListDigest(reply.Control.Entries), nil
 		}

@@ -70,11 +70,8 @@ func (r *Replica) inspectQueuedRecord(role pki.Role, request *wire.Request) (sta
 		return state, wire.StatusNoFloor
 	}
 	state.Committed = p.committed.getVersion(request.Record).version
-	state.Highest = state.Committed
 	pending := p.pending[request.Record]
-	if len(pending) > 0 {
-		state.Highest = pending[len(pending)-1].version
-	}
+	state.Highest = getHighestVersion(&state.Committed, pending)
 	_, state.HasTable = surveyVersions(&state.Committed, pending)
 	return state, wire.StatusOK
 }
@@ -84,6 +81,9 @@ func (r *Replica) handleTicket(
 ) wire.Status {
 	if request.Ticket == nil || request.TicketID == 0 {
 		return wire.StatusInvalid
+	}
+	if request.Ticket.Action == wire.TicketRelease {
+		r.missedWrites.removePromise(request.Record, request.TicketID)
 	}
 	state, status := r.inspectQueuedRecord(principal.Role, request)
 	if status != wire.StatusOK {

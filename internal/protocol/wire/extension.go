@@ -24,8 +24,9 @@ const (
 	fieldIsRoutine
 	fieldAsksTermChanges
 
-	// fieldAsksClocks shares a bit that only a Store uses, which servers of earlier releases ignore in other requests.
-	fieldAsksClocks = fieldIsReplaced
+	// These two share a bit that only a Store uses, which servers of earlier releases ignore in other requests.
+	fieldAsksClocks       = fieldIsReplaced
+	fieldAsksMissedWrites = fieldIsReplaced
 	// fieldAsksBacklog shares a bit that only a List uses, for the same reason.
 	fieldAsksBacklog = fieldAsksListDigest
 )
@@ -43,6 +44,7 @@ const (
 	fieldHasReaders
 	fieldClocks
 	fieldHasBacklog
+	fieldMissedWrites
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -69,6 +71,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.IsRoutine, fieldIsRoutine)
 	fields.addIf(r.AsksTermChanges, fieldAsksTermChanges)
 	fields.addIf(r.AsksClocks, fieldAsksClocks)
+	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
 	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
 	return fields
 }
@@ -88,6 +91,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.HasReaders, fieldHasReaders)
 	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
 	fields.addIf(r.HasBacklog, fieldHasBacklog)
+	fields.addIf(r.Kind == KindList && r.Control != nil && len(r.Control.MissedWrites) > 0, fieldMissedWrites)
 	return fields
 }
 
@@ -145,7 +149,8 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
 		r.AsksClocks = r.Kind.mayAskClocks() && fields.contains(fieldAsksClocks)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
-		r.IsReplaced = !r.Kind.mayAskClocks() && fields.contains(fieldIsReplaced)
+		r.AsksMissedWrites = r.Kind == KindList && fields.contains(fieldAsksMissedWrites)
+		r.IsReplaced = !r.Kind.mayAskClocks() && r.Kind != KindList && fields.contains(fieldIsReplaced)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}
 }
@@ -173,6 +178,9 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	if fields.contains(fieldClocks) {
 		c.codeUint64(&r.Clocks.UnixMicro)
 		c.codeUint64(&r.Clocks.MonotonicMicro)
+	}
+	if fields.contains(fieldMissedWrites) {
+		c.codeMissedWrites(&getControl(c, &r.Control).MissedWrites)
 	}
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)

@@ -47,6 +47,8 @@ type Pager struct {
 	AwaitsAll bool
 	// ComparesSketches makes a catch-up list only the records that sketches do not prove current.
 	ComparesSketches bool
+	// AsksMissedWrites is wire.Request.AsksMissedWrites.
+	AsksMissedWrites bool
 	selection        wire.Selection
 	Shared           *SharedScan  // nil outside a catch-up
 	load             *listingLoad // nil without a Copier
@@ -178,7 +180,7 @@ func (s *Pager) Advance(end wire.RecordID) {
 // requestPages runs fanOut with the request for the next page. An invalid page counts as a failure. isAsked may be nil.
 func (s *Pager) requestPages(fanOut remote.FanOut, isAsked func(index int) bool) {
 	control := &wire.ControlRequest{Partitions: []uint32{s.Partition}, Limit: uint32(s.PageSize), Selection: s.selection}
-	request := wire.Request{Kind: wire.KindList, Map: s.clusterMap.ID(), Record: s.Cursor, Control: control}
+	request := wire.Request{Kind: wire.KindList, Map: s.clusterMap.ID(), Record: s.Cursor, Control: control, AsksMissedWrites: s.AsksMissedWrites}
 	handlePage := fanOut.HandleReply
 	fanOut.Servers = s.Servers
 	fanOut.GetRequest = func(index int) *wire.Request {

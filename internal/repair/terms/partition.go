@@ -26,6 +26,7 @@ type partition struct {
 	nextTerm      uint64 // the term to send to each member that has a lower one
 	completeTerm  uint64 // the highest term that a write quorum has reported
 	witnessedTerm uint64 // see findWitnessedTerm
+	minTerm       uint64 // see rules.minTerm
 	nextAdvanceAt time.Duration
 	isDeferred    bool // an advance is necessary, and waits for nextAdvanceAt
 	isQueued      bool // Keeper.changed has the partition
@@ -119,6 +120,7 @@ func (p *partition) updatePlan(r rules, now, delay time.Duration) (isDeferred bo
 	p.isDeferred = isDeferred
 	p.nextTerm = current.selectNextTerm(p.target)
 	p.completeTerm = current.complete
+	p.minTerm = r.minTerm
 	p.witnessedTerm = r.findWitnessedTerm(p.appendReports(buffer[:0], 0))
 	return isDeferred
 }

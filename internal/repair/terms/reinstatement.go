@@ -9,6 +9,7 @@ import (
 // A replacement accepts a write only with a floor, which is above the term of the directory that it replaces. A floor is set
 // only once b+1 members that have kept their terms have reached it, so the first such floor leaves its term on a correct
 // member's original directory. If all members are on those directories and have one term, there was no such floor.
+// A command sets floors without such members, but only in the lowest term of a map that it has signed.
 
 // hasUnchangedTerms reports whether all members have one unchanged term, in reports that were requested after the last restart of any.
 func (p *partition) hasUnchangedTerms() bool {
@@ -22,7 +23,7 @@ func (p *partition) hasUnchangedTerms() bool {
 			return false
 		}
 	}
-	return true
+	return p.members[0].report.Term >= p.minTerm
 }
 
 func (m *member) needsReinstatement() bool {

@@ -1,0 +1,32 @@
+# Servers keep traces of the writes that they miss
+
+## The problem
+
+`recover` [served an overwritten value](bugs/recover-has-no-evidence-of-promised-writes.md) although survivors had taken part in the later write. Promises are only in memory, so no disk showed that.
+
+## The rule
+
+A server keeps a lower bound of each version that it may lack:
+
+| Message | Bound | Ends with |
+|---|---|---|
+| The Commit of a version that it does not hold | That version | A held version at or above the bound |
+| A Prepare with a ticket | Just above the highest version that it holds | The same, or that ticket's release, which a writer sends if it stores nothing |
+
+It saves the traces that are 250 ms old. `recover` asks for them with each page, and one above the selected version turns "may be stale" into "undecided". No vote, read or catch-up uses them.
+The bound is not the promised ballot, because a member's round can exceed the one in which the writer stores.
+
+| Option | Result |
+|---|---|
+| Durable promises | Rejected on paper. Each conditional write needs another fsync, plain writes leave none, and every conflict leaves one that looks like a lost write. |
+| A pending version without a value | Rejected on paper. It would count as a vote, and `settle` could not fetch it. |
+| Only Commits | Built first. The simulator's script passed, and the real one did not: on a connection, the Commit waits behind the blocked Store. |
+| Commits and unreleased Prepares, in a file beside the log | Chosen. |
+
+A record without a surviving version is not disputed, because `settle` would need its key (KB22).
+
+## Cost
+
+No round trip. Each Prepare adds an entry to a table in memory. A server that misses Stores, or whose writers take over 250 ms between Prepare and Store, syncs one file of at most 168 KiB at most once a second.
+If a writer crashed after its Prepare, or its release was lost, a `recover` that may lose writes leaves the record to `settle` although no write was lost, unless the record has been written since.
+A liar can dispute every record with a trace, as it could with a forged version. Release cde44df9 ignores the file `MISSED` and the request's bit.
