@@ -82,9 +82,19 @@ type PreviousPositions struct {
 	// LastComplete belongs to the last Log on whose contents anyone may have relied.
 	// It applies to every directory but that of Last.
 	LastComplete Position
+	// AllowsOtherDirectory leaves it to the caller what a directory lacks that is neither of these two.
+	AllowsOtherDirectory bool
+}
+
+// IsOtherDirectory reports whether position belongs to neither Last's directory nor LastComplete's.
+func (p PreviousPositions) IsOtherDirectory(position Position) bool {
+	return position.DirectoryID != p.Last.DirectoryID && position.DirectoryID != p.LastComplete.DirectoryID
 }
 
 func (p Position) checkSuccessorOf(positions PreviousPositions) error {
+	if positions.AllowsOtherDirectory && positions.IsOtherDirectory(p) {
+		return nil
+	}
 	previous := positions.Last
 	if p.DirectoryID != previous.DirectoryID {
 		previous = positions.LastComplete

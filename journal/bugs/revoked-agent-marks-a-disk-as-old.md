@@ -10,3 +10,5 @@
 - **Cost:** None.
 - **Failed attempts:** Requiring endorsements for the mark made it arrive after `recover` had activated the servers, which undid the recovery
   (ballots-lead-2). Servers open no connections, so one that no valid host reaches cannot learn the list.
+- **A design that was not built:** The server holds an unadmitted agent's mark, and applies it once the administrator has shown the same revocation list, unless that list revokes the agent.
+  `recover` would have to deliver its list before it reads the boot IDs. Otherwise the mark changes a boot ID during the run, and every recovery beside old disks must be repeated.

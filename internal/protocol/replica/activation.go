@@ -75,7 +75,7 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 			maps.DeleteFunc(p.unreadableRecords, func(record wire.RecordID, _ bool) bool { return undecided[record] == wire.StateActive })
 			hasCompleted = hasCompleted || p.getState() == wire.StateIncomplete
 			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided)
-			r.hasBeenComplete.Store(true)
+			p.hasBeenComplete = true
 			p.mutex.Lock()
 			p.applyEvent(lifecycle.Activated)
 			p.undecided = undecided

@@ -3,7 +3,6 @@ package replica
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
@@ -82,13 +81,24 @@ func TestOtherDirectoryThatReplacesARecoveringOneIsIncomplete(t *testing.T) {
 	f.requireAllStates(wire.StateIncomplete)
 }
 
-// What remains of s1core-2: only partition 0 can have accepted a write that the volume lacks.
+// s1core-2: only partition 0 can have accepted a write that the volume lacks.
 func TestVolumeThatReplacesAPartlyActivatedDirectoryKeepsItsOtherPartitions(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1core-2", "state of partition 1 is incomplete", func(t *testing.T) {
-		original, f := startFixture(t, newOptions(t)), openFixture(t, newOptions(t))
-		requireNoError(t, original.Close())
-		f.call(wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{Partitions: []uint32{0}, BootID: f.getBootID()}})
-		f.reopenOn(original.getFS())
-		requireEqual(t, "state of partition 1", f.getStates()[1], wire.StateRecovering)
-	})
+	for name, runBeforeMount := range map[string]func(*fixture){
+		"at once":                       func(*fixture) {},
+		"after a reopening":             (*fixture).reopenAfterFailure,
+		"after another empty directory": func(f *fixture) { f.reopenOn(memfs.New()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			original, f := startFixture(t, newOptions(t)), openFixture(t, newOptions(t))
+			requireNoError(t, original.Close())
+			f.call(wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{Partitions: []uint32{0}, BootID: f.getBootID()}})
+			runBeforeMount(f)
+			f.reopenOn(original.getFS())
+			expected := []wire.State{wire.StateIncomplete, wire.StateRecovering}
+			requireEqual(t, "states", f.getStates()[:2], expected)
+			requireEqual(t, "term state of partition 0", f.getTermStates()[0], wire.TermLost)
+			f.reopen()
+			requireEqual(t, "states after a restart", f.getStates()[:2], expected)
+		})
+	}
 }
