@@ -23,7 +23,7 @@ If import knows that the version differs but lacks its text, the copy is a Medic
 Two earlier fixes each guarded one sequence: a replaced Medication beside an edited entry, and an undo. Testers then found s1fhir-1, -3, -4 and -9.
 `TestEachDoseIsServedWithAMedicationThatItsAuthorSaw` now compares every served dose with what its authors saw, over random imports of two sources, deletions, redactions, kills, undos in any order, resolutions, FHIR updates and patches.
 It failed for 23 of its 60 seeds before this rule. Longer campaigns then found three omissions of the first version:
-a Medication with an ingredient is an entry with an author too (seeds 164, 948 and 4437); an undo repeats the steps of earlier undos, so each entry needs the state before its own run (2064);
+a Medication with an ingredient is an entry with an author too (seeds 164, 948 and 4437); an undo repeats the steps of earlier undos, so each entry needs the state before its own run (2064 and 8572);
 and a Medication that the list lacks can still be another version than its author saw (299, 3037 and 5270).
 
 A pinned entry gets contained copies of its earlier Medications, so every reader resolves it correctly, also one that reads the record.

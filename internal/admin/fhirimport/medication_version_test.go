@@ -378,3 +378,15 @@ func TestLateMedicationReachesAnEditedDoseOnlyWhileTheSourceHasItsPrescription(t
 		c.checkOrders(dose == "2", expected)
 	}
 }
+
+func TestRepeatedStepGivesAMedicationNoLaterIngredient(t *testing.T) {
+	c := newMemoryCluster(t)
+	changed := strings.Replace(compoundLine, `"compound"`, `"changed"`, 1)
+	c.checkConflicts(c.newImport("north", compoundLine, formatMedication("i", "1mg"), formatDosedRequest("r", "5", "m")))
+	c.checkConflicts(c.newImport("north", changed, formatMedication("i", "2mg")))
+	c.checkConflicts(c.newImport("north", changed, formatMedication("i", "2mg"), formatAllergy("a", 0, "latex")))
+	c.checkUndo("north-2", 0)
+	c.checkConflicts(c.newImport("north", formatMedication("i", "3mg")))
+	c.checkUndo("north-3", 1)
+	c.checkOrders(true, "5 of compound of 1mg")
+}

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -87,7 +86,7 @@ func (m *merger) selectSeenTexts(entry *fhir.Entry, name fhir.Name, texts *autho
 	case name == "":
 		return texts.stored
 	case m.isWritten(name) && m.IsUndo: // which also repeats the steps of earlier undos
-		runNumber := cmp.Or(m.rewrites[name].revertedRun, m.UndoneRun)
+		runNumber := m.findRevertedRun(name)
 		if texts.reverted[runNumber] == nil {
 			texts.reverted[runNumber] = m.listUnrevertedMedications(runNumber)
 		}
@@ -102,6 +101,20 @@ func (m *merger) selectSeenTexts(entry *fhir.Entry, name fhir.Name, texts *autho
 		return texts.outdated
 	}
 	return texts.stored
+}
+
+// findRevertedRun returns the run before which the entry called name had the text that this undo has written.
+func (m *merger) findRevertedRun(name fhir.Name) int64 {
+	record := m.rewrites[name]
+	if record.revertedRun != 0 {
+		return record.revertedRun
+	}
+	for _, step := range m.UndoSteps { // A Medication has followed its own record instead of a step.
+		if step.Name == name && step.Text != nil && fhir.ParseDescription(step.Text).Digest.HasSameContent(record.current) {
+			return step.RunNumber
+		}
+	}
+	return m.UndoneRun
 }
 
 // indexOwnEntries returns the name of each entry that is certainly the source's.
