@@ -81,7 +81,7 @@ func Open(network Network, options Options) (*Archive, error) {
 }
 
 func openArchive(ctx context.Context, network Network, options Options, health *health) (*Archive, error) {
-	measured, err := waitForClock(ctx, network)
+	serverTime, measured, err := waitForClock(ctx, network)
 	if err != nil {
 		return nil, err
 	}
@@ -91,14 +91,15 @@ func openArchive(ctx context.Context, network Network, options Options, health *
 	if err != nil {
 		return nil, fmt.Errorf("it does not open: %w", err)
 	}
-	now, _ := measured.getTime()
+	now, _ := serverTime.getTime()
 	a := &Archive{
-		startedAt: now, instanceID: rand.Text(), health: health, clock: measured,
+		startedAt: now, instanceID: rand.Text(), health: health, clock: serverTime,
 		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
 		tally: newTally(), coverage: newCoverage(stored, clusterMap, now),
 		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
 		fetchDelays: fetchDelays{delays: map[string]fetchDelay{}},
 	}
+	a.coverage.recordMeasurement(measured, now)
 	a.lateFetches.SetLimit(maxLateFetchCount)
 	if err := a.saveProgress(); err != nil {
 		return nil, errors.Join(err, db.Close())

@@ -81,6 +81,7 @@ type storedCoverage struct {
 	Epoch       uint64                `json:"epoch"`
 	Checkpoints map[string]checkpoint `json:"checkpoints"`
 	Outages     map[string][]outage   `json:"outages"`
+	Skews       []skewedPeriod        `json:"skews,omitempty"`
 }
 
 type coverage struct {
@@ -90,11 +91,16 @@ type coverage struct {
 	sources    map[string]*source
 	// outages is keyed by server ID, or by a name for the member that an epoch has replaced.
 	outages map[string][]outage
+
+	skews      []skewedPeriod
+	measuredAt time.Time // when the clocks were last measured
 }
 
 // newCoverage resumes stored, which is zero for a new archive.
 func newCoverage(stored storedCoverage, clusterMap *cluster.Map, now time.Time) *coverage {
 	c := &coverage{since: stored.Since, startedAt: now, sources: map[string]*source{}, outages: map[string][]outage{}}
+	c.skews = slices.Clone(stored.Skews)
+	c.measuredAt = now
 	if c.since.IsZero() {
 		c.since = now
 		stored.Epoch = clusterMap.Epoch
@@ -225,6 +231,7 @@ func (c *coverage) forgetBefore(since time.Time) {
 		return
 	}
 	c.since = since
+	c.skews = slices.DeleteFunc(c.skews, func(p skewedPeriod) bool { return p.To.Add(p.Ahead).Before(since) })
 	for name, outages := range c.outages {
 		if c.outages[name] = slices.DeleteFunc(outages, func(o outage) bool { return o.To.Before(since) }); len(c.outages[name]) == 0 {
 			delete(c.outages, name)
@@ -239,6 +246,7 @@ func (c *coverage) forgetAfter(now time.Time) {
 	for _, s := range c.sources {
 		step = max(step, s.getReadTime().Sub(now))
 	}
+	c.addSkew(skewedPeriod{From: now, To: now.Add(step), Ahead: step}) // Earlier versions have those later times.
 	c.startedAt = slices.MinFunc([]time.Time{c.startedAt, now}, time.Time.Compare)
 	for _, s := range c.sources {
 		for index := range s.checkpoints {
@@ -272,7 +280,7 @@ func (c *coverage) listCoveredPeriods(partition uint32, toleratedCount int, now 
 		from = slices.MaxFunc([]time.Time{from, next.at}, time.Time.Compare)
 		missingCount += next.count
 	}
-	return history.JoinIntervals(covered)
+	return c.widenGaps(history.JoinIntervals(covered), now)
 }
 
 // listMissingPeriods includes the time since each member's last checkpoint.
@@ -296,6 +304,7 @@ func (c *coverage) listMissingPeriods(partition uint32, now time.Time) map[strin
 
 func (c *coverage) getStoredForm() storedCoverage {
 	stored := storedCoverage{Since: c.since, Epoch: c.clusterMap.Epoch, Checkpoints: map[string]checkpoint{}, Outages: c.outages}
+	stored.Skews = c.skews
 	for serverID, s := range c.sources {
 		stored.Checkpoints[serverID] = s.checkpoints[0]
 	}

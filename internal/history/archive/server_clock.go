@@ -19,6 +19,8 @@ const (
 	// clockTolerance is the difference up to which the host's clock counts as right, and as unchanged.
 	clockTolerance = time.Second
 	clockTimeout   = 2 * time.Second
+	// lateReplyTimeout is the wait for the members that have not answered with the write quorum.
+	lateReplyTimeout = 250 * time.Millisecond
 )
 
 var errClocksUnknown = errors.New("too few servers have reported their clocks")
@@ -43,37 +45,66 @@ func (c *serverClock) getTime() (at time.Time, isCurrent bool) {
 	return now.Round(0).Add(c.offset).UTC(), true
 }
 
-// measureOffset takes the median of 2b+1 members of a random group, which lies between two correct clocks.
-func (c *serverClock) measureOffset(ctx context.Context, network Network) (offset time.Duration, err error) {
-	var requests sync.WaitGroup
-	defer requests.Wait()
+// measurement has offsets from the host's wall clock.
+type measurement struct {
+	// offset is the median. b+1 members are at or below lowOffset, and as many at or above highOffset.
+	offset, lowOffset, highOffset time.Duration
+	// step is the resulting change of the archive's time.
+	step          time.Duration
+	isHostStepped bool // since the previous measurement
+}
+
+// measureOffset takes the median of a random group, which lies between two correct clocks.
+// Only the replies of a write quorum can overrule the host's clock.
+func (c *serverClock) measureOffset(ctx context.Context, network Network) (measurement, error) {
+	clusterMap, startedAt := network.Map(), time.Now()
+	offsets := collectOffsets(ctx, network, clusterMap, startedAt)
+	if len(offsets) <= 2*clusterMap.Faults {
+		return measurement{}, errClocksUnknown
+	}
+	slices.Sort(offsets)
+	last := len(offsets) - 1
+	measured := measurement{
+		offset:    min(max(0, offsets[last/2]), offsets[(last+1)/2]), // The host's clock selects between two middle ones.
+		lowOffset: offsets[clusterMap.Faults], highOffset: offsets[last-clusterMap.Faults],
+	}
+	if measured.offset != 0 && len(offsets) < clusterMap.Thresholds().WriteQuorum {
+		return measurement{}, errClocksUnknown
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.measuredAt.IsZero() {
+		hostStep := startedAt.Round(0).Sub(c.measuredAt.Round(0)) - startedAt.Sub(c.measuredAt)
+		measured.step = hostStep + measured.offset - c.offset
+		measured.isHostStepped = hostStep.Abs() > clockTolerance
+	}
+	c.measuredAt = startedAt
+	c.offset = measured.offset
+	return measured, nil
+}
+
+// collectOffsets returns the results of fetchOffset for the members of a random group that answer in time.
+func collectOffsets(ctx context.Context, network Network, clusterMap *cluster.Map, startedAt time.Time) (offsets []time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	clusterMap, startedAt := network.Map(), time.Now()
-	group := clusterMap.GetGroup(rand.Uint32N(uint32(clusterMap.PartitionCount)))
-	replies := make(chan time.Duration, len(group))
-	for _, index := range group {
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	for _, index := range clusterMap.GetGroup(rand.Uint32N(uint32(clusterMap.PartitionCount))) {
 		requests.Go(func() {
-			if offset, err := fetchOffset(ctx, network, clusterMap, index, startedAt); err == nil {
-				replies <- offset
+			offset, err := fetchOffset(ctx, network, clusterMap, index, startedAt)
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			offsets = append(offsets, offset)
+			if len(offsets) == clusterMap.Thresholds().WriteQuorum {
+				time.AfterFunc(lateReplyTimeout, cancel)
 			}
 		})
 	}
-	var offsets []time.Duration
-	for len(offsets) <= 2*clusterMap.Faults {
-		select {
-		case offset := <-replies:
-			offsets = append(offsets, offset)
-		case <-ctx.Done():
-			return 0, errClocksUnknown
-		}
-	}
-	slices.Sort(offsets)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.measuredAt = startedAt
-	c.offset = offsets[clusterMap.Faults]
-	return c.offset, nil
+	requests.Wait()
+	return offsets
 }
 
 // fetchOffset returns how far the server's clock is ahead of the host's wall clock at startedAt.
@@ -93,11 +124,11 @@ func fetchOffset(ctx context.Context, network Network, clusterMap *cluster.Map, 
 }
 
 // waitForClock returns once the servers' time is known, or ctx has ended.
-func waitForClock(ctx context.Context, network Network) (*serverClock, error) {
+func waitForClock(ctx context.Context, network Network) (*serverClock, measurement, error) {
 	c := &serverClock{}
 	for {
-		if _, err := c.measureOffset(ctx, network); err == nil || !clock.Sleep(ctx, pollInterval) {
-			return c, err
+		if measured, err := c.measureOffset(ctx, network); err == nil || !clock.Sleep(ctx, pollInterval) {
+			return c, measured, err
 		}
 	}
 }
@@ -109,16 +140,16 @@ func (a *Archive) getTime() time.Time {
 
 // synchronizeClock reports whether enough servers have answered.
 func (a *Archive) synchronizeClock(ctx context.Context) (isMeasured bool) {
-	offset, err := a.clock.measureOffset(ctx, a.network)
+	measured, err := a.clock.measureOffset(ctx, a.network)
 	if err != nil {
 		return false
 	}
-	if offset != 0 {
-		a.options.Logger.Warn("the archive uses the servers' time, from which this host's clock differs", "servers_ahead_by", offset)
+	if measured.offset != 0 {
+		a.options.Logger.Warn("the archive uses the servers' time, from which this host's clock differs", "servers_ahead_by", measured.offset)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.coverage.forgetAfter(a.getTime())
+	a.coverage.recordMeasurement(measured, a.getTime())
 	return true
 }
 
