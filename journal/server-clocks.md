@@ -1,6 +1,7 @@
 # Time and order from the servers' clocks
 
 **Decision:** the median of the members' wall clocks dates request IDs, and their monotonic clocks order a batch. Each reply to a Prepare has both.
+The median [proved insufficient](bugs/server-clocks-expire-request-ids.md) for expiry, which now follows [the uptimes](request-ages.md).
 
 ## The problem
 

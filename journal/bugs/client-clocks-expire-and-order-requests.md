@@ -7,5 +7,5 @@
 - **Fix:** [Both come from the servers' clocks](../server-clocks.md). A writer also lowers times that are over 15 minutes ahead. `settle` takes its time from the stable candidate's table.
 - **Test:** those in internal/protocol/proposer/clocks_test.go, and `TestSettledTableIgnoresTheAdministratorsClock` in internal/admin/recovery. The simulator's callers have clocks that are years apart, its liars report false clocks, and its checker tests the order within each batch.
 - **Cost:** No round trip. A reply to a Prepare has 17 more bytes, and a patch's announcement about 100, so a batch holds about 250 small patches instead of about 400. Until the servers are upgraded, a client uses its own clock, and a batch has two patches. Patches of old and new clients share no batch.
-- **What remains:** The 15 minutes are on the median of a group's wall clocks, so they [end early](server-clocks-expire-request-ids.md) if most of those step forward together. `settle` uses the administrator's clock only if no stable candidate has an entry.
+- **What remains:** `settle` uses the administrator's clock only if no stable candidate has an entry.
 - **Failed attempts:** A new request bit, and clocks in every reply to a Query. Old servers would have refused that bit, and each plain write would have paid for readings that it does not use.

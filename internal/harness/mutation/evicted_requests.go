@@ -11,6 +11,11 @@ func init() {
 	}})
 	addBallotMutations("internal/protocol/proposer", []Mutation{
 		{
+			Name: "wall-clocks-expire-requests", File: "exclusive.go",
+			Old: "table.AlignTimes(c.clocks)", New: "false",
+			Test: smallTablesTest, TestPackage: simulationPackage, NeedsSchedule: true,
+		},
+		{
 			Name: "batch-applies-an-evicted-request", File: "announcement.go",
 			Old: "_, mayBeEvicted = table.Evicted.FindOutcome(id, now)", New: "mayBeEvicted = false",
 			Test: "TestBatchRetainsRequestsThatHaveCopies", NeedsSchedule: true,

@@ -274,7 +274,12 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 	}
 	table := r.decodeTable(higher)
 	isLost := func(entry requesttable.Entry) bool {
-		return !slices.Contains(table.Entries, entry) && table.Horizon.Less(entry.ETag.Position())
+		if slices.ContainsFunc(table.Entries, func(kept requesttable.Entry) bool { return isSameEntry(kept, entry) }) {
+			return false
+		}
+		hasID := func(evicted requesttable.Entry) bool { return evicted.ID == entry.ID }
+		isForgotten := !entry.IsAnchored && !s.mayForgetRequests(r) && !slices.ContainsFunc(table.Evicted.ListEntries(), hasID)
+		return isForgotten || table.Horizon.Less(entry.ETag.Position())
 	}
 	isSameSlot := lower.Sequence > 0 && lower.NextSlot() == higher.NextSlot() && lower.Ballot == wire.Ballot{}
 	isETagContinued := !higher.ETag().Less(lower.ETag()) && (!isSameSlot || lower.ETag() == higher.ETag())
@@ -282,4 +287,10 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 		s.reportViolation(ViolationLostWrite, "the stable version %s of %v does not descend from the stable version %s",
 			formatVersion(higher), r, formatVersion(lower))
 	}
+}
+
+// isSameEntry ignores the times, which a writer shifts. checkDescent instead requires that no request expires early.
+func isSameEntry(a, b requesttable.Entry) bool {
+	a.UnixSeconds = b.UnixSeconds
+	return a == b
 }

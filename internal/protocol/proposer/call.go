@@ -66,8 +66,9 @@ type call struct {
 	epoch      uint64
 	generation uint64 // of the record in that epoch
 
-	// votedTime is the members' time at the last Prepare. It alone decides when request IDs expire.
+	// votedTime is the members' time at the last Prepare. It dates request IDs and announcements.
 	votedTime time.Time
+	clocks    requesttable.ClockReadings // of that Prepare
 	start     callStart
 
 	// anchor, unless nil, is at or below the position of every entry that the request may have.

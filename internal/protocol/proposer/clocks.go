@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -36,9 +38,13 @@ type callStart struct {
 	receivedAt time.Time // on the call's own clock
 }
 
-func (c *call) recordClocks(readings []wire.Clocks) {
-	now := c.env.Now()
+func (c *call) recordClocks(prepared *register.PrepareResult) {
+	readings, now := prepared.Clocks, c.env.Now()
 	c.votedTime = voteOnTime(readings, now)
+	c.clocks = requesttable.ClockReadings{
+		Members: readings, RoundDuration: min(max(now.Sub(c.contention.attemptStartedAt), 0), requesttable.Retention),
+		VotedTime: c.votedTime, OwnTime: now, VouchCount: prepared.VouchCount,
+	}
 	if c.start.receivedAt.IsZero() {
 		c.start = callStart{readings, c.votedTime, now}
 	}

@@ -19,7 +19,10 @@ var serverTime = time.Unix(1000, 0)
 func makeClocks(elapsed time.Duration) (readings []wire.Clocks) {
 	for member := range uint64(10) {
 		monotonic := (member+1)<<40 + uint64(elapsed.Microseconds())
-		readings = append(readings, wire.Clocks{UnixMicro: uint64(serverTime.Add(elapsed).UnixMicro()), MonotonicMicro: monotonic})
+		readings = append(readings, wire.Clocks{
+			UnixMicro: uint64(serverTime.Add(elapsed).UnixMicro()), MonotonicMicro: monotonic,
+			Uptime: wire.NewUptime(uint16(member+1), time.Hour+elapsed),
+		})
 	}
 	return readings
 }
@@ -130,4 +133,44 @@ func TestInvalidTableIsReplaced(t *testing.T) {
 			t.Errorf("%s: a request that may be a copy returned %v, expected %v", name, err, ErrEntryEvicted)
 		}
 	}
+}
+
+// steppedClocksEnvironment advances the wall clocks of six of the ten members by step, but not their monotonic clocks.
+type steppedClocksEnvironment struct {
+	*scriptedEnvironment
+	step time.Duration
+}
+
+func (e steppedClocksEnvironment) Prepare(record wire.RecordID, options register.PrepareOptions) (register.PrepareResult, error) {
+	prepared, err := e.scriptedEnvironment.Prepare(record, options)
+	for member := range min(6, len(prepared.Clocks)) {
+		prepared.Clocks[member].UnixMicro += uint64(e.step.Microseconds())
+	}
+	return prepared, err
+}
+
+func checkRepetitionAfterClockStep(t *testing.T, step time.Duration) {
+	table := makeFullTable(1+requesttable.MinEntryCount, serverTime)
+	table.Entries[0].ID = requestID
+	scripted := &scriptedEnvironment{stores: []bool{true, true}}
+	scripted.addPrepare(3, true, makeState(makeETag(2), 2, table))
+	scripted.addPrepare(4, true, scripted.getFirstSent)
+	change := func(register.ReadResult, wire.Version) (Effect, error) { return Effect{Stored: []byte("value")}, nil }
+	for _, id := range []uint64{requestID + 1, requestID} {
+		if _, err := Write(steppedClocksEnvironment{scripted, step}, Request{ID: id, Change: change}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(scripted.sent) != 1 {
+		t.Errorf("the repetition was applied again after a step of %v", step)
+	}
+}
+
+func TestRequestIDOutlastsASmallStepOfMostServerClocks(t *testing.T) {
+	checkRepetitionAfterClockStep(t, time.Minute)
+}
+
+// server-clocks
+func TestRequestIDOutlastsALargeStepOfMostServerClocks(t *testing.T) {
+	checkRepetitionAfterClockStep(t, requesttable.Retention+time.Minute)
 }

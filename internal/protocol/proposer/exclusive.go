@@ -13,7 +13,9 @@ import (
 func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) {
 	base := prepared.Base
 	table, isReplaced := requesttable.DecodeOrReplace(base.Table, base.Version.Position(), c.votedTime)
-	if isLowered := table.LowerFutureTimes(c.votedTime); isReplaced || isLowered {
+	needsStoring := table.AlignTimes(c.clocks)
+	isLowered := table.LowerFutureTimes(c.votedTime)
+	if isReplaced || needsStoring || isLowered {
 		// The table must be stored even if it refuses this request, or it would do so for ever.
 		prepared.Base.Table = table.Encode()
 		return c.storeBase(&prepared, func(register.ReadResult) (*Result, error) { return nil, nil })
@@ -142,7 +144,7 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 	now := c.votedTime
 	if p.effect.Stored != nil {
-		table.AddUnknownRequests(c.request.RestoredRequests, p.etag, now)
+		table.AddUnknownRequests(requesttable.AlignRequests(c.request.RestoredRequests, c.clocks), p.etag, now)
 	}
 	addEntry := func(id uint64, outcome requesttable.Outcome, isAnchored bool) {
 		entry := requesttable.NewEntry(id, now, outcome, p.etag)

@@ -3,54 +3,12 @@ package proposer
 import (
 	"math"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
-
-// steppedClocksEnvironment advances the wall clocks of six of the ten members by step, but not their monotonic clocks.
-type steppedClocksEnvironment struct {
-	*scriptedEnvironment
-	step time.Duration
-}
-
-func (e steppedClocksEnvironment) Prepare(record wire.RecordID, options register.PrepareOptions) (register.PrepareResult, error) {
-	prepared, err := e.scriptedEnvironment.Prepare(record, options)
-	for member := range min(6, len(prepared.Clocks)) {
-		prepared.Clocks[member].UnixMicro += uint64(e.step.Microseconds())
-	}
-	return prepared, err
-}
-
-func checkRepetitionAfterClockStep(t *testing.T, step time.Duration) {
-	table := makeFullTable(1+requesttable.MinEntryCount, serverTime)
-	table.Entries[0].ID = requestID
-	scripted := &scriptedEnvironment{stores: []bool{true, true}}
-	scripted.addPrepare(3, true, makeState(makeETag(2), 2, table))
-	scripted.addPrepare(4, true, scripted.getFirstSent)
-	change := func(register.ReadResult, wire.Version) (Effect, error) { return Effect{Stored: []byte("value")}, nil }
-	for _, id := range []uint64{requestID + 1, requestID} {
-		if _, err := Write(steppedClocksEnvironment{scripted, step}, Request{ID: id, Change: change}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if len(scripted.sent) != 1 {
-		t.Errorf("the repetition was applied again after a step of %v", step)
-	}
-}
-
-func TestRequestIDOutlastsASmallStepOfMostServerClocks(t *testing.T) {
-	checkRepetitionAfterClockStep(t, time.Minute)
-}
-
-func TestRequestIDOutlastsALargeStepOfMostServerClocks(t *testing.T) {
-	knownbug.ExpectFailure(t, "server-clocks", "the repetition was applied again", func(t *testing.T) {
-		checkRepetitionAfterClockStep(t, requesttable.Retention+time.Minute)
-	})
-}
 
 // checkOvertakenPatch announces a patch without an ID, and gives it its turn after overtakingCount other requests.
 func checkOvertakenPatch(t *testing.T, overtakingCount uint64) {

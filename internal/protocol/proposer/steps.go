@@ -68,7 +68,7 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 		return prepared, err
 	}
 	c.ticket.recordPrepare(&prepared)
-	c.recordClocks(prepared.Clocks)
+	c.recordClocks(&prepared)
 	if max(prepared.Counter, prepared.Base.Version.Counter) == math.MaxUint64 && c.request.IsUnconditional {
 		return prepared, errCounterExhausted
 	}

@@ -53,6 +53,7 @@ func (e *scriptedEnvironment) Prepare(_ wire.RecordID, options register.PrepareO
 	e.prepares = e.prepares[1:]
 	result.MaxStoredBytes = math.MaxInt
 	result.Clocks = makeClocks(0)
+	result.VouchCount = 3
 	result.Base.Epoch = max(result.Base.Epoch, 1)
 	return result, nil
 }

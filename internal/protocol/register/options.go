@@ -67,6 +67,8 @@ type PrepareResult struct {
 	Committed wire.Position
 	// Clocks has each member's reading during the Prepare, which is zero if it has sent none.
 	Clocks []wire.Clocks
+	// VouchCount is b+1.
+	VouchCount int
 }
 
 // StoreOptions are the arguments of a Store.

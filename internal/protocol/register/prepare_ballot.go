@@ -206,6 +206,7 @@ func (p *Prepare) addSummary(result *PrepareResult) {
 		positions = append(positions, p.summaries[member].committed)
 		sizes = append(sizes, p.summaries[member].maxStoredBytes)
 	}
+	result.VouchCount = p.pages.thresholds.Vouch
 	if p.options.AsksClocks {
 		result.Clocks = make([]wire.Clocks, len(p.summaries))
 		for member := range p.answered.All {

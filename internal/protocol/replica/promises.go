@@ -30,6 +30,7 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 	if request.AsksClocks && (request.Kind == wire.KindPrepare || s.reply.HasPage) { // A shared ballot has no request table.
 		s.reply.Clocks.UnixMicro = uint64(r.options.GetReportedTime().UnixMicro())
 		s.reply.Clocks.MonotonicMicro = r.opening.OpeningID + uint64(now.Microseconds())
+		s.reply.Clocks.Uptime = wire.NewUptime(max(uint16(r.opening.OpeningID), 1), r.options.GetUptime())
 	}
 	r.sendReply(responder, &s.reply, status)
 }

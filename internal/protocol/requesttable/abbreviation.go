@@ -35,12 +35,14 @@ func listGroupSpans(encoded []byte) (spans []groupSpan) {
 	d := decoder{remaining: encoded[1:]}
 	d.readPositions(&Table{})
 	for range d.readUvarint() {
-		ids := d.readGroup().ids
+		group := d.readGroup()
 		if d.hasFailed {
 			break
 		}
-		end := len(encoded) - len(d.remaining)
-		spans = append(spans, groupSpan{start: end - len(ids), end: end, hash: xxh3.Hash(ids)})
+		if group.outcome != stampOutcome {
+			end := len(encoded) - len(d.remaining)
+			spans = append(spans, groupSpan{start: end - len(group.ids), end: end, hash: xxh3.Hash(group.ids)})
+		}
 	}
 	return spans
 }

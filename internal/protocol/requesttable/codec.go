@@ -43,7 +43,7 @@ func (t *Table) Encode() []byte {
 		encoded = binary.AppendUvarint(encoded, position.Counter)
 		encoded = binary.AppendUvarint(encoded, position.Sequence)
 	}
-	encoded = appendEvicted(encoded, t.Evicted)
+	encoded = appendEvicted(encoded, t.listEncodedGroups())
 	previous := &Entry{}
 	for index := range t.Entries {
 		encoded = appendEntry(encoded, previous, &t.Entries[index])
@@ -65,7 +65,7 @@ func appendEvicted(encoded []byte, evicted EvictedRequests) []byte {
 
 // estimateEncodedBytes is at least the encoded size, unless most entries begin a chain.
 func (t *Table) estimateEncodedBytes() int {
-	const headerBytes, entryBytes = 64, 20
+	const headerBytes, entryBytes = 160, 20
 	byteCount := headerBytes + entryBytes*len(t.Entries)
 	for _, group := range t.Evicted {
 		byteCount += groupHeaderSlotCount*idBytes + len(group.ids)
@@ -127,7 +127,7 @@ func Decode(encoded []byte) (Table, error) {
 	}
 	d := decoder{remaining: encoded[1:]}
 	d.readPositions(&table)
-	table.Evicted = d.readEvicted()
+	d.readGroups(&table)
 	table.Entries = slices.Grow(table.Entries, min(len(d.remaining)/minEntryBytes, MaxEntryCount))
 	var entry Entry
 	for len(d.remaining) > 0 && len(table.Entries) < MaxEntryCount {
@@ -156,11 +156,14 @@ func (d *decoder) readPositions(table *Table) {
 	}
 }
 
-func (d *decoder) readEvicted() (evicted EvictedRequests) {
+func (d *decoder) readGroups(table *Table) {
 	for count := d.readUvarint(); count > 0 && !d.hasFailed; count-- {
-		evicted = append(evicted, d.readGroup())
+		if group := d.readGroup(); group.outcome == stampOutcome {
+			table.Stamp = decodeStamp(group)
+		} else {
+			table.Evicted = append(table.Evicted, group)
+		}
 	}
-	return evicted
 }
 
 func (d *decoder) readGroup() requestGroup {

@@ -90,6 +90,8 @@ type Table struct {
 	RefusalHorizon wire.Position
 	// LastConditional is the position of the last conditional write that changed the value.
 	LastConditional wire.Position
+	// Stamp relates the times of Entries and Evicted to the members' uptimes.
+	Stamp Stamp
 }
 
 // FindEntry returns the entry that has id.
@@ -115,7 +117,7 @@ func computeAge(unixSeconds uint32, now time.Time) time.Duration {
 }
 
 func isExpired(unixSeconds uint32, now time.Time) bool {
-	return computeAge(unixSeconds, now) > Retention
+	return computeAge(unixSeconds, now) > Retention+expiryMargin
 }
 
 func (e *Entry) needsRetention(now time.Time) bool {

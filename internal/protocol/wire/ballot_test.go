@@ -32,7 +32,7 @@ var (
 	}
 	ballotReplies = []Reply{
 		{Kind: KindQuery, Counter: 1, Promise: plainVersion.RecordBallot},
-		{Kind: KindQuery, Counter: 1, Promise: plainVersion.RecordBallot, WriteRate: 2000, HasReaders: true, Clocks: Clocks{1, 2}},
+		{Kind: KindQuery, Counter: 1, Promise: plainVersion.RecordBallot, WriteRate: 2000, HasReaders: true, Clocks: Clocks{1, 2, 3}},
 		{Kind: KindQuery, Status: StatusDeclined, Promise: exclusiveBallot, HasPage: true, Committed: editedVersion},
 		{Kind: KindPrepare, Promise: exclusiveBallot, Committed: plainVersion, Versions: []Version{editedVersion}, Table: []byte("table")},
 		{Kind: KindPrepare, Status: StatusNoFloor},

@@ -178,6 +178,7 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	if fields.contains(fieldClocks) {
 		c.codeUint64(&r.Clocks.UnixMicro)
 		c.codeUint64(&r.Clocks.MonotonicMicro)
+		c.codeUint64((*uint64)(&r.Clocks.Uptime))
 	}
 	if fields.contains(fieldMissedWrites) {
 		c.codeMissedWrites(&getControl(c, &r.Control).MissedWrites)

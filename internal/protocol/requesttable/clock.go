@@ -1,0 +1,182 @@
+package requesttable
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file makes the ages of a table's requests follow the members' uptimes, whatever their wall clocks do
+// (docs/conditional-writes.md, "Clocks").
+
+const (
+	// clockTolerance is the difference from the members' wall clocks up to which a table keeps its times.
+	clockTolerance = 2 * time.Second
+	// stampInterval is the least age at which a stamp is replaced. Each replacement loses the duration of a Prepare.
+	stampInterval = 10 * time.Second
+	// expiryMargin covers the errors that the two limits above allow.
+	expiryMargin = 2*clockTolerance + stampInterval
+	// maxUnstoredShift exceeds the shift that a slow Prepare causes.
+	maxUnstoredShift = time.Minute
+
+	// stampOutcome marks the group of evicted requests that encodes a Stamp. Release 0.6.0 keeps it like any other.
+	stampOutcome Outcome = 4
+)
+
+// Stamp has the members' uptimes at one of the table's times. The zero Stamp has none.
+type Stamp struct {
+	unixSeconds uint32
+	readings    []stampReading // in the order of the members
+}
+
+type stampReading struct {
+	member int
+	uptime wire.Uptime
+}
+
+// ClockReadings is what one Prepare has shown of the time.
+type ClockReadings struct {
+	// Members has each member's reading, or zero. All were taken within RoundDuration.
+	Members       []wire.Clocks
+	RoundDuration time.Duration
+	// VotedTime is the members' wall clock, and OwnTime the writer's.
+	VotedTime, OwnTime time.Time
+	VouchCount         int // b+1
+}
+
+// computeLead returns how far the members' wall clock is ahead of the writer's, or 0 within clockTolerance.
+func (r *ClockReadings) computeLead() time.Duration {
+	if lead := r.VotedTime.Sub(r.OwnTime); lead > clockTolerance {
+		return lead
+	}
+	return 0
+}
+
+// AlignTimes shifts the times in t, so that no age at readings.VotedTime exceeds the time that has really passed.
+// needsStoring means that evicted requests, which can refuse every write with an ID, may not age until t is stored.
+func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
+	now, shift := readings.VotedTime, time.Duration(0)
+	elapsed, isRecent, isMeasured := t.Stamp.measureElapsedTime(readings)
+	tableTime := now
+	if isMeasured {
+		drift := computeAge(t.Stamp.unixSeconds, now) + time.Duration(now.Nanosecond()) - elapsed
+		if drift.Abs() > clockTolerance {
+			shift = drift.Truncate(time.Second)
+		}
+		tableTime = now.Add(shift - drift)
+	} else if t.needsStamp() {
+		shift = readings.computeLead() // A request then ages only as far as two independent wall clocks agree.
+	}
+	t.shiftTimes(shift, now)
+	if isRecent {
+		t.Stamp.unixSeconds += uint32(shift / time.Second)
+		return false
+	}
+	t.Stamp = newStamp(tableTime, readings)
+	return shift > maxUnstoredShift && len(t.Stamp.readings) > 0 && t.Evicted.countSlots(now) > 0
+}
+
+// AlignRequests is AlignTimes for the requests of a backup, which has no Stamp.
+func AlignRequests(requests []Request, readings ClockReadings) []Request {
+	aligned := slices.Clone(requests)
+	for index := range aligned {
+		shiftTime(&aligned[index].UnixSeconds, readings.computeLead(), readings.VotedTime)
+	}
+	return aligned
+}
+
+// needsStamp is false if the horizon protects every request of t, whenever its entry expires.
+func (t *Table) needsStamp() bool {
+	return len(t.Evicted) > 0 || slices.ContainsFunc(t.Entries, func(entry Entry) bool { return !entry.IsAnchored })
+}
+
+func (t *Table) shiftTimes(shift time.Duration, now time.Time) {
+	for index := range t.Entries {
+		shiftTime(&t.Entries[index].UnixSeconds, shift, now)
+	}
+	for index := range t.Evicted {
+		shiftTime(&t.Evicted[index].unixSeconds, shift, now)
+	}
+}
+
+// shiftTime advances no time beyond now.
+func shiftTime(unixSeconds *uint32, shift time.Duration, now time.Time) {
+	*unixSeconds += uint32(min(shift, max(computeAge(*unixSeconds, now), 0)) / time.Second)
+}
+
+// newStamp returns the zero Stamp if too few members report their uptimes.
+func newStamp(tableTime time.Time, readings ClockReadings) Stamp {
+	stamp := Stamp{unixSeconds: uint32(tableTime.Unix())}
+	// A member may have answered at the start of the round, and unixSeconds lacks the fraction. Uptimes are rounded down.
+	correction := readings.RoundDuration - time.Duration(tableTime.Nanosecond()) + 2*time.Millisecond
+	for member, clocks := range readings.Members {
+		if uptime := clocks.Uptime; uptime.RunID() != 0 {
+			stamp.readings = append(stamp.readings, stampReading{member, wire.NewUptime(uptime.RunID(), uptime.Duration()+correction)})
+		}
+	}
+	if len(stamp.readings) < 2*readings.VouchCount-1 {
+		return Stamp{}
+	}
+	return stamp
+}
+
+// measureElapsedTime returns a time for which b+1 members, and so a correct one, have run since s.
+// isRecent means that a correct member also shows that at most stampInterval has passed.
+func (s *Stamp) measureElapsedTime(readings ClockReadings) (elapsed time.Duration, isRecent, isMeasured bool) {
+	var votes []time.Duration
+	recentCount := 0
+	for _, stamped := range s.readings {
+		if stamped.member >= len(readings.Members) || readings.Members[stamped.member].Uptime.RunID() == 0 {
+			continue
+		}
+		current := readings.Members[stamped.member].Uptime
+		vote := current.Duration()
+		if current.RunID() == stamped.uptime.RunID() {
+			vote -= stamped.uptime.Duration()
+			if vote.Abs() <= stampInterval {
+				recentCount++
+			}
+		} else {
+			// The member has restarted since s, or another server has replaced it. Both wall clocks bound the latter's vote.
+			vote = min(vote, max(computeAge(s.unixSeconds, readings.VotedTime)-readings.computeLead(), 0))
+		}
+		votes = append(votes, vote)
+	}
+	if len(votes) < max(readings.VouchCount, 1) {
+		return 0, false, false
+	}
+	slices.Sort(votes)
+	elapsed = votes[len(votes)-max(readings.VouchCount, 1)]
+	return elapsed, recentCount >= readings.VouchCount && elapsed <= stampInterval, true
+}
+
+// listEncodedGroups returns t.Evicted, followed by the stamp if t needs it.
+func (t *Table) listEncodedGroups() EvictedRequests {
+	if len(t.Stamp.readings) == 0 || !t.needsStamp() {
+		return t.Evicted
+	}
+	group := requestGroup{unixSeconds: t.Stamp.unixSeconds, outcome: stampOutcome}
+	for _, reading := range t.Stamp.readings {
+		encoded := uint64(reading.member+1)<<wire.UptimeBits | uint64(reading.uptime)
+		group.ids = binary.BigEndian.AppendUint64(group.ids, encoded)
+	}
+	return append(slices.Clip(t.Evicted), group)
+}
+
+// decodeStamp returns the zero Stamp unless group has each member once, in order.
+func decodeStamp(group requestGroup) Stamp {
+	stamp, previousMember := Stamp{unixSeconds: group.unixSeconds}, -1
+	for index := range group.countIDs() {
+		encoded := group.getID(index)
+		member := int(encoded>>wire.UptimeBits) - 1
+		if member <= previousMember {
+			return Stamp{}
+		}
+		uptime := wire.Uptime(encoded & (1<<wire.UptimeBits - 1))
+		stamp.readings = append(stamp.readings, stampReading{member, uptime})
+		previousMember = member
+	}
+	return stamp
+}
