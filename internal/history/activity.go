@@ -33,6 +33,8 @@ const (
 	ReadsByClient Index = 'r'
 	// AnnouncementsByClient lists the records for which a client has offered a patch to other writers.
 	AnnouncementsByClient Index = 'a'
+	// AnnouncementsOfAllClients has the same events under the subject "". An archive of release 0.6.0 has none.
+	AnnouncementsOfAllClients Index = 'n'
 	// WritesByClient also has the subject "", for the versions without a verified sender.
 	WritesByClient Index = 'w'
 )

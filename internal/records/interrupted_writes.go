@@ -20,12 +20,22 @@ func (s *Store) FenceRecord(ctx context.Context, key string) (wire.Version, erro
 
 // FenceRecordByID is FenceRecord for a caller that does not know the key.
 func (s *Store) FenceRecordByID(ctx context.Context, id wire.RecordID) (wire.Version, error) {
+	return s.fenceRecord(ctx, id, nil)
+}
+
+// FenceSkippedRecord is FenceRecord for a record whose value a restore keeps. That value may contain the effects
+// of requests, the Record.Requests of the backup, so none of those takes effect afterwards.
+func (s *Store) FenceSkippedRecord(ctx context.Context, key string, requests []requesttable.Request) (wire.Version, error) {
+	return s.fenceRecord(ctx, s.keyring.GetRecordID(key), requests)
+}
+
+func (s *Store) fenceRecord(ctx context.Context, id wire.RecordID, requests []requesttable.Request) (wire.Version, error) {
 	env, cancel := s.newEnvironment(ctx)
 	defer cancel()
 	if err := env.requireBallots(id); err != nil {
 		return wire.Version{}, err
 	}
-	fenced, err := proposer.FenceRecord(env, id)
+	fenced, err := proposer.FenceRecord(env, id, requests...)
 	return fenced.Version.ETag(), err
 }
 

@@ -1,7 +1,9 @@
 # `audit` lists a blind write with a request ID as a read
 
-- **ID:** s1access-8. **Status:** open. **Found by:** a model-run tester of the fix of 0.6 review-6.
-- **Symptom:** Each such write, and so each PUT through a gateway, also has a row `read`.
-- **Cause:** It begins with a Prepare, like an edit, and the journals count every Prepare.
-- **Fix:** None yet. A Prepare would have to say that it is blind, and the server then withhold the value, because a breached client could otherwise read unlisted.
-- **Test:** `TestAuditListsNoBlindWriteWithARequestIDAsARead`, an expected failure
+- **ID:** s1access-8. **Status:** fixed. **Found by:** a model-run tester of the fix of 0.6 review-6.
+- **Symptom:** Each such write, and so each PUT through a gateway, also had a row `read`.
+- **Cause:** It begins with a Prepare, like an edit, and the journals counted every Prepare.
+- **Fix:** A Prepare says whether it is blind. A journal omits such a Prepare only if it asks for no value, so a breached client cannot use the flag to read unlisted.
+- **Test:** `TestAuditListsNoBlindWriteWithARequestIDAsARead` in internal/admin/provision
+- **Cost:** A request bit, which no Prepare had used and which servers of cde44df9 accept.
+- **What remains:** A blind write that meets another one can read the record, and is then listed.

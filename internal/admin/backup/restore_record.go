@@ -109,9 +109,11 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
 			err = r.writeRecord(ctx, current.Version, record, restored)
 		}
-	case !mayBePending || result.IsReplaced:
-	case !r.isDryRun:
-		err = r.fenceVersion(ctx, record.Key, current.Version)
+	case result.IsReplaced || r.isDryRun:
+	case mayBePending:
+		err = r.fenceVersion(ctx, record, current.Version)
+	case len(record.Requests) > 0:
+		_, err = r.Records.FenceSkippedRecord(ctx, record.Key, record.Requests)
 	}
 	return result.Difference, err
 }
@@ -140,8 +142,8 @@ func needsPlaceholder(record bulk.Record) bool {
 
 // fenceVersion decides every interrupted write of the record, which no read may show.
 // It returns records.ErrConflict if one of them, or any other write, has replaced compared.
-func (r *recordRestorer) fenceVersion(ctx context.Context, key string, compared wire.Version) error {
-	fenced, err := r.Records.FenceRecord(ctx, key)
+func (r *recordRestorer) fenceVersion(ctx context.Context, record bulk.Record, compared wire.Version) error {
+	fenced, err := r.Records.FenceSkippedRecord(ctx, record.Key, record.Requests)
 	if err == nil && fenced != compared {
 		return records.ErrConflict
 	}

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -27,6 +28,7 @@ type RecordStore interface {
 	) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
 	FenceRecord(ctx context.Context, key string) (wire.Version, error)
+	FenceSkippedRecord(ctx context.Context, key string, requests []requesttable.Request) (wire.Version, error)
 	Close() error
 }
 

@@ -9,6 +9,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -97,5 +98,12 @@ func (s StorePool) IsSlotUnused(ctx context.Context, key string, slot wire.Versi
 func (s StorePool) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	return RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {
 		return s.selectStore(ctx).FenceRecord(ctx, key)
+	})
+}
+
+// FenceSkippedRecord implements RecordStore.
+func (s StorePool) FenceSkippedRecord(ctx context.Context, key string, requests []requesttable.Request) (wire.Version, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {
+		return s.selectStore(ctx).FenceSkippedRecord(ctx, key, requests)
 	})
 }

@@ -113,7 +113,7 @@ func listRows(ctx context.Context, archives history.Client, since time.Time, sub
 	for _, event := range events {
 		row := Row{Time: event.Time, Action: ActionRead, Client: event.ClientID, Record: event.Record}
 		switch event.Index {
-		case history.AnnouncementsByClient:
+		case history.AnnouncementsByClient, history.AnnouncementsOfAllClients:
 			row.Action = ActionAnnouncement
 		case history.WritesByClient:
 			row.Action = ActionWrite

@@ -31,6 +31,18 @@ type suspicion struct {
 	// actions has the action of each listed version, by its text.
 	actions         map[string]Action
 	hasAnnouncement bool
+	// otherAnnouncedAt is the time of another client's last listed announcement, or zero.
+	otherAnnouncedAt time.Time
+}
+
+// maxAnnouncementWait exceeds the time for which a call waits behind one value, with its announcement.
+const maxAnnouncementWait = 15 * time.Minute
+
+// mayHideAuthors reports whether the client's versions, from first on, may have applied another client's announced patch
+// to target. Their authors prove nothing, because a modified client can omit some.
+func (s suspicion) mayHideAuthors(first, target records.HistoryEntry) bool {
+	earliest := slices.MaxFunc([]time.Time{target.Time, first.Time.Add(-maxAnnouncementWait)}, time.Time.Compare)
+	return !s.otherAnnouncedAt.IsZero() && s.otherAnnouncedAt.After(earliest.Add(-history.RepetitionPeriod))
 }
 
 type plan struct {
@@ -137,6 +149,8 @@ func (s suspicion) planRevert(current wire.Version, found records.History) plan 
 		return newConflict("the earlier version may not have taken effect")
 	case !hasEverySuccessor(entries[:min(ownCount+1, len(entries))], current, found):
 		return newConflict("the earlier version precedes the archives' coverage, so another write may have followed it")
+	case s.mayHideAuthors(own[ownCount-1], result.target):
+		return newConflict("another client has announced a change, which the client's versions may include")
 	}
 	return result
 }

@@ -58,6 +58,14 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 			s.actions[own.Version.String()] = ActionWrite
 		}},
 		"announcement": {OutcomeConflict, func(_, _ *records.HistoryEntry, _ *records.History, s *suspicion) { s.hasAnnouncement = true }},
+		// 0.6 listed-8
+		"another client's announcement": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, s *suspicion) {
+			s.otherAnnouncedAt = own.Time.Add(-time.Second)
+		}},
+		"another client's announcement before the earlier version": {OutcomeRestored,
+			func(_, earlier *records.HistoryEntry, _ *records.History, s *suspicion) {
+				s.otherAnnouncedAt = earlier.Time.Add(-2 * time.Minute)
+			}},
 		"missing base": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) { own.IsBaseMissing = true }},
 		"erased earlier value": {OutcomeConflict, func(_, earlier *records.HistoryEntry, _ *records.History, _ *suspicion) {
 			earlier.Content = records.ContentErased

@@ -103,6 +103,9 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 		}
 		suspicions[row.Record] = s
 	}
+	if err := addOtherAnnouncements(ctx, store, options.Since, suspicions); err != nil {
+		return RevertReport{}, err
+	}
 	ids := changes.listRecords()
 	steps := make([]*step, len(ids))
 	plans, planCtx := errgroup.WithContext(ctx)
@@ -135,6 +138,19 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	}
 	slices.SortStableFunc(report.Records, func(a, b RevertedRecord) int { return cmp.Compare(a.Key, b.Key) })
 	return report, err
+}
+
+// addOtherAnnouncements sets otherAnnouncedAt in suspicions.
+func addOtherAnnouncements(ctx context.Context, store *records.Store, since time.Time, suspicions map[wire.RecordID]suspicion) error {
+	subject := history.Subject{Index: history.AnnouncementsOfAllClients}
+	announcements, err := listRows(ctx, store.GetArchiveClient(), since.Add(-maxAnnouncementWait), subject)
+	for _, row := range announcements.Rows { // by time
+		if s, isSuspect := suspicions[row.Record]; isSuspect && row.Client != s.clientID {
+			s.otherAnnouncedAt = row.Time
+			suspicions[row.Record] = s
+		}
+	}
+	return err
 }
 
 // readBase first decides the record's unfinished writes, because those could replace a value that the plan keeps.

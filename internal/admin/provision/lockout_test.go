@@ -16,7 +16,6 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/history"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -179,17 +178,16 @@ func TestArchiveAnswersWhileOtherGroupsAreDown(t *testing.T) {
 	}
 }
 
+// s1access-8
 func TestAuditListsNoBlindWriteWithARequestIDAsARead(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1access-8", "lists the write as a read", func(t *testing.T) {
-		c := startWithArchive(t)
-		configPath := c.createWorkstation("ward")
-		c.waitUntil("the archive covered the present", func() bool {
-			return c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1s").Run() == nil
-		})
-		c.putRecord("key", "--request-id", "first", "--config", configPath)
-		output, _ := c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1h").Output() // It names a gap before the start.
-		if regexp.MustCompile(`read +"?key`).Match(output) {
-			t.Errorf("audit lists the write as a read: %s", output)
-		}
+	c := startWithArchive(t)
+	configPath := c.createWorkstation("ward")
+	c.waitUntil("the archive covered the present", func() bool {
+		return c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1s").Run() == nil
 	})
+	c.putRecord("key", "--request-id", "first", "--config", configPath)
+	output, _ := c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1h").Output() // It names a gap before the start.
+	if regexp.MustCompile(`read +"?key`).Match(output) {
+		t.Errorf("audit lists the write as a read: %s", output)
+	}
 }

@@ -37,15 +37,18 @@ func (d database) addEvents(events []history.Event) error {
 	defer batch.Close()
 	for _, event := range events {
 		subject := history.Subject{Index: event.Index, Name: event.ClientID}
-		if event.Index == history.ReadsOfRecord {
+		switch event.Index {
+		case history.ReadsOfRecord:
 			subject.Name = event.Record.String()
+		case history.AnnouncementsOfAllClients:
+			subject.Name = ""
 		}
 		key := binary.BigEndian.AppendUint64(encodeActivityPrefix(event.Time, subject), uint64(event.Time.UnixNano()))
 		key = append(key, event.Record[:]...)
 		switch event.Index {
 		case history.WritesByClient:
 			key = appendETag(key, event.ETag)
-		case history.ReadsOfRecord:
+		case history.ReadsOfRecord, history.AnnouncementsOfAllClients:
 			key = append(key, event.ClientID...)
 		}
 		_ = batch.Set(key, nil, nil) // Only an indexed batch can fail.
@@ -59,7 +62,7 @@ func decodeEvent(subject history.Subject, suffix []byte) history.Event {
 	switch rest := suffix[8+len(event.Record):]; subject.Index {
 	case history.WritesByClient:
 		event.ETag = decodeETag(rest)
-	case history.ReadsOfRecord:
+	case history.ReadsOfRecord, history.AnnouncementsOfAllClients:
 		event.ClientID = string(rest)
 	}
 	return event

@@ -254,7 +254,7 @@ func appendWriteEvent(events []history.Event, facts []confirmation, now time.Tim
 func appendAccessEvents(events []history.Event, a access, now time.Time) []history.Event {
 	indexes := []history.Index{history.ReadsByClient, history.ReadsOfRecord}
 	if a.event == wire.EventAnnouncement {
-		indexes = []history.Index{history.AnnouncementsByClient}
+		indexes = []history.Index{history.AnnouncementsByClient, history.AnnouncementsOfAllClients}
 	}
 	for _, index := range indexes {
 		events = append(events, history.Event{Index: index, Time: now, ClientID: a.clientID, Record: a.record})

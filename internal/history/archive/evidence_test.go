@@ -88,3 +88,17 @@ func TestReadIsMergedOnlyIntoARecentEvent(t *testing.T) {
 		t.Errorf("the reads at %v are listed at %v, expected all but the second", readAt, listedAt)
 	}
 }
+
+// 0.6 listed-8
+func TestAnnouncementsOfAllClientsAreListed(t *testing.T) {
+	g := newTestGroup(t)
+	a := g.openArchive()
+	g.sendRequest(allMembers, wire.Request{Kind: wire.KindTicket, Record: testRecord, Ticket: &wire.TicketRequest{Announcement: []byte{1}}})
+	a.readJournals(allMembers)
+	query := history.ActivityQuery{Subjects: []history.Subject{{Index: history.AnnouncementsOfAllClients}}}
+	activity, err := a.ListActivity(getExpiredContext(), query)
+	g.check(err)
+	if events := activity.Events; len(events) != 1 || events[0].ClientID != "ward" || events[0].Record != testRecord {
+		t.Errorf("the announcements are %+v, expected one of ward", events)
+	}
+}

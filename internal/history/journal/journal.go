@@ -87,9 +87,9 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 	return responder
 }
 
-// isRead omits the requests of a blind write that ask for no value: its Query, and the Fetch that renews an acknowledgement.
+// isRead omits the requests of a blind write that ask for no value: its Query or Prepare, and the Fetch that renews an acknowledgement.
 func isRead(request *wire.Request) bool {
-	if request.Kind == wire.KindQuery || request.Kind == wire.KindFetch {
+	if request.Kind == wire.KindQuery || request.Kind == wire.KindFetch || request.IsBlind {
 		return request.ValueChoice != wire.ValueNone
 	}
 	return request.Kind.IsLookup()

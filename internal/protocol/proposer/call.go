@@ -36,7 +36,9 @@ func Write(env Environment, request Request) (Result, error) {
 
 // FenceRecord runs an empty ballot, and returns its version, value and table. A write that was
 // sent before the call is then part of that version, or never takes effect. Every error wraps register.ErrUnavailable.
-func FenceRecord(env Environment, record wire.RecordID) (register.ReadResult, error) {
+//
+// That table also has the unexpired ones of restored, so that none of those is evaluated again.
+func FenceRecord(env Environment, record wire.RecordID, restored ...requesttable.Request) (register.ReadResult, error) {
 	var fenced register.ReadResult
 	conclude := func(stable register.ReadResult) (*Result, error) {
 		fenced = stable
@@ -45,6 +47,7 @@ func FenceRecord(env Environment, record wire.RecordID) (register.ReadResult, er
 	for c := newCall(env, Request{Record: record}); fenced.Version.IsZero(); {
 		prepared, err := c.prepareBallot()
 		if err == nil && prepared.IsPromised {
+			prepared.Base.Table = c.addRestoredRequests(prepared.Base, restored)
 			_, err = c.storeBase(&prepared, conclude)
 		} else if err == nil {
 			_, err = c.handleContention(prepared.Contention)
@@ -54,6 +57,19 @@ func FenceRecord(env Environment, record wire.RecordID) (register.ReadResult, er
 		}
 	}
 	return fenced, nil
+}
+
+// addRestoredRequests returns the encoded table of base, with those of restored that it lacks.
+func (c *call) addRestoredRequests(base register.ReadResult, restored []requesttable.Request) []byte {
+	if len(restored) == 0 {
+		return base.Table
+	}
+	table, _ := requesttable.DecodeOrReplace(base.Table, base.Version.Position(), c.votedTime)
+	table.AlignTimes(c.clocks)
+	if !table.RetainUnknownRequests(requesttable.AlignRequests(restored, c.clocks), c.votedTime) {
+		return base.Table
+	}
+	return table.Encode()
 }
 
 // call is the state of one Write within one generation of its record.
@@ -120,6 +136,7 @@ func newCall(env Environment, request Request) *call {
 		c.lowerAnchor(request.Expected.Position())
 	}
 	c.nextPrepare = register.PrepareOptions{NeedsValue: request.needsBaseValue(), StoredBytes: request.StoredBytes, AsksClocks: true}
+	c.nextPrepare.IsBlind = request.IsUnconditional
 	return c
 }
 

@@ -70,3 +70,28 @@ func TestRequestFromBeforeRequestTablesGetsNoFalseConflict(t *testing.T) {
 		}
 	}
 }
+
+// 0.6 listed-3
+func TestRequestThatAFenceHasRestoredIsNotEvaluatedAgain(t *testing.T) {
+	env := &scriptedEnvironment{stores: []bool{true, true}}
+	env.addPrepare(3, true, makeBase(2, 2))
+	env.addPrepare(4, true, env.getFirstSent)
+	if _, err := FenceRecord(env, wire.RecordID{}, requesttable.Request{ID: requestID, UnixSeconds: uint32(serverTime.Unix())}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := env.runWrite(Request{ID: requestID}); !errors.Is(err, ErrEntryEvicted) || env.changeCount != 0 {
+		t.Errorf("Write returned %v after %d changes, expected %v and none", err, env.changeCount, ErrEntryEvicted)
+	}
+}
+
+// 0.6 listed-3
+func TestVersionFromAFastClockGivesNoFalseConflictAfterTheUpgrade(t *testing.T) {
+	expected := makeETag(1)
+	expected.UnixNano = serverTime.Add(year).UnixNano()
+	env := &scriptedEnvironment{}
+	env.addPrepare(3, true, makeState(expected.NextSlot(), 2, requesttable.Table{}))
+	result, err := env.runWrite(Request{ID: requestID, Expected: expected, TablesBeginAt: serverTime.Add(24 * time.Hour)})
+	if !errors.Is(err, ErrEntryEvicted) {
+		t.Errorf("Write returned %+v and %v, expected %v", result, err, ErrEntryEvicted)
+	}
+}

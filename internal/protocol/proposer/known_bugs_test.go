@@ -50,3 +50,18 @@ func TestRecordAtTheMaximumCounterCanBeReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordAcceptsARequestIDAfterManyOthers(t *testing.T) {
+	knownbug.ExpectFailure(t, "listed-20", "reached its limit of request IDs", func(t *testing.T) {
+		var table requesttable.Table
+		for id := range uint64(requesttable.MaxRetainedCount) {
+			entry := requesttable.NewEntry(100+id, serverTime, requesttable.Applied, makeETag(1))
+			table.Evicted.AddEntry(&entry)
+		}
+		env := &scriptedEnvironment{stores: []bool{true, true}}
+		env.addPrepare(3, true, makeState(makeETag(2), 2, table))
+		if _, err := env.runWrite(Request{ID: requestID}); err != nil {
+			t.Errorf("Write returned %v, expected a success", err)
+		}
+	})
+}

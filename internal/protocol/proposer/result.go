@@ -55,7 +55,7 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	if c.request.ID != 0 && current.Generation != 0 && mayBeLost(expected, etag, table) {
 		return nil, ErrEntryEvicted
 	}
-	if c.request.ID != 0 && c.request.mayPredateTable(etag, table) {
+	if c.request.ID != 0 && c.request.mayPredateTable(etag, table, c.votedTime) {
 		return nil, ErrEntryEvicted
 	}
 	// A replaced ETag never matches again, so every copy of the request gets this result without an entry.
@@ -111,8 +111,11 @@ func mayBeLost(expected, current wire.Version, table *requesttable.Table) bool {
 }
 
 // mayPredateTable reports whether a copy of r may have replaced r.Expected while records had no request tables.
-func (r *Request) mayPredateTable(current wire.Version, table *requesttable.Table) bool {
-	isOld := func(etag wire.Version) bool { return time.Unix(0, etag.UnixNano).Before(r.TablesBeginAt) }
+func (r *Request) mayPredateTable(current wire.Version, table *requesttable.Table, now time.Time) bool {
+	// A version has its writer's time, which can be far ahead. So it proves nothing while copies from before the tables can arrive.
+	isOld := func(etag wire.Version) bool {
+		return now.Before(r.TablesBeginAt) || time.Unix(0, etag.UnixNano).Before(r.TablesBeginAt)
+	}
 	slot := r.Expected.NextSlot()
 	isSlotSkipped := current.Counter == slot.Counter && !isOld(current)
 	if !isOld(r.Expected) || current.Less(slot) || isSlotSkipped {

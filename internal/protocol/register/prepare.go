@@ -128,6 +128,7 @@ func (p *Prepare) Failures() []Failure { return p.pages.Failures() }
 func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	r := &p.pages
 	request := r.prepareRequest(wire.KindPrepare)
+	request.IsBlind = p.options.IsBlind && !p.options.NeedsValue
 	if p.hasBallot() {
 		request.Minimum = p.minimum
 		request.Cursor = cursor
@@ -138,6 +139,7 @@ func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	}
 	if p.allowsShared {
 		request.Kind = wire.KindQuery
+		request.IsBlind = false
 	}
 	request.Minimum = p.minimum
 	request.TicketID = p.options.TicketID

@@ -42,3 +42,20 @@ func (t *Table) AddUnknownRequests(requests []Request, etag wire.Version, now ti
 	}
 	t.Evicted.MergeEntries(evicted, now)
 }
+
+// RetainUnknownRequests adds the unexpired requests that t lacks to t.Evicted, with the outcome Unknown.
+// It reports whether there was one.
+func (t *Table) RetainUnknownRequests(requests []Request, now time.Time) (isAdded bool) {
+	var missing []Entry
+	for _, request := range requests {
+		_, isEvicted := t.Evicted.FindOutcome(request.ID, now)
+		if isEvicted || isExpired(request.UnixSeconds, now) {
+			continue
+		}
+		if _, isEntry := t.FindEntry(request.ID); !isEntry {
+			missing = append(missing, Entry{ID: request.ID, UnixSeconds: request.UnixSeconds, Outcome: Unknown})
+		}
+	}
+	t.Evicted.MergeEntries(missing, now)
+	return len(missing) > 0
+}

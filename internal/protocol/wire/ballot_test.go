@@ -15,6 +15,7 @@ var (
 
 	ballotRequests = []Request{
 		{Kind: KindQuery, Minimum: exclusiveBallot, ValueChoice: ValueHighest, TableChoice: TableSmall, AsksLoad: true, AsksClocks: true},
+		{Kind: KindPrepare, Minimum: exclusiveBallot, IsBlind: true},
 		{Kind: KindReadJournal, Journal: &JournalCursor{JournalID: 1}, AsksClocks: true},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, Cursor: MaxVersion, TicketID: 7, MinTurn: time.Millisecond},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), Table: []byte("table"), HighestRound: 301},

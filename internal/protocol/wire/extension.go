@@ -29,6 +29,8 @@ const (
 	fieldAsksMissedWrites = fieldIsReplaced
 	// fieldAsksBacklog shares a bit that only a List uses, for the same reason.
 	fieldAsksBacklog = fieldAsksListDigest
+	// fieldIsBlind shares a bit that no Prepare has used.
+	fieldIsBlind = fieldIsRoutine
 )
 
 // The optional fields of a reply, in the order of their encoding.
@@ -72,6 +74,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.AsksTermChanges, fieldAsksTermChanges)
 	fields.addIf(r.AsksClocks, fieldAsksClocks)
 	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
+	fields.addIf(r.IsBlind, fieldIsBlind)
 	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
 	return fields
 }
@@ -145,7 +148,8 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
 		r.AsksListDigest = !r.Kind.IsLookup() && fields.contains(fieldAsksListDigest)
 		r.AsksBacklog = r.Kind.IsLookup() && fields.contains(fieldAsksBacklog)
-		r.IsRoutine = fields.contains(fieldIsRoutine)
+		r.IsRoutine = r.Kind != KindPrepare && fields.contains(fieldIsRoutine)
+		r.IsBlind = r.Kind == KindPrepare && fields.contains(fieldIsBlind)
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
 		r.AsksClocks = r.Kind.mayAskClocks() && fields.contains(fieldAsksClocks)
 		r.AsksLoad = fields.contains(fieldAsksLoad)

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -118,6 +119,11 @@ func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []by
 func (s *MemoryStore) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
 	record, err := s.Read(ctx, key)
 	return record.Version, err
+}
+
+// FenceSkippedRecord is FenceRecord, because a MemoryStore has no request IDs.
+func (s *MemoryStore) FenceSkippedRecord(ctx context.Context, key string, _ []requesttable.Request) (wire.Version, error) {
+	return s.FenceRecord(ctx, key)
 }
 
 // RestoreValue is Replace with a guard. A MemoryStore has no request IDs.
