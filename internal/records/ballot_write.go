@@ -44,6 +44,7 @@ func (w *write) newProposerRequest() proposer.Request {
 		Guard:            w.Guard,
 		RaisesHorizon:    w.FollowsLostWrites,
 		RestoredRequests: w.RestoredRequests,
+		FinishedRequests: &w.env.store.finishedRequests,
 	}
 	if w.RequestID != "" {
 		ids := w.computeStoredRequestIDs()

@@ -16,6 +16,16 @@ func init() {
 			Test: smallTablesTest, TestPackage: simulationPackage, NeedsSchedule: true,
 		},
 		{
+			Name: "finished-requests-stay", File: "exclusive.go",
+			Old: "table.RemoveFinished(c.request.FinishedRequests)", New: "",
+			Test: "TestNoUpdateStarvesBesidePacketLossAndLiars", TestPackage: simulationPackage, NeedsSchedule: true, BreaksProgress: true,
+		},
+		{
+			Name: "announced-request-counts-as-finished", File: "call.go",
+			Old: " && c.announcement == nil", New: "",
+			Test: "TestOnlyEntriesThatNoCallSeeksAreRemovedEarly", NeedsSchedule: true,
+		},
+		{
 			Name: "batch-applies-an-evicted-request", File: "announcement.go",
 			Old: "_, mayBeEvicted = table.Evicted.FindOutcome(id, now)", New: "mayBeEvicted = false",
 			Test: "TestBatchRetainsRequestsThatHaveCopies", NeedsSchedule: true,

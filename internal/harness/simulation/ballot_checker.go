@@ -277,6 +277,9 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 		if slices.ContainsFunc(table.Entries, func(kept requesttable.Entry) bool { return isSameEntry(kept, entry) }) {
 			return false
 		}
+		if entry.IsAnchored && s.isFinishedRequest(entry.ID) {
+			return false
+		}
 		hasID := func(evicted requesttable.Entry) bool { return evicted.ID == entry.ID }
 		isForgotten := !entry.IsAnchored && !s.mayForgetRequests(r) && !slices.ContainsFunc(table.Evicted.ListEntries(), hasID)
 		return isForgotten || table.Horizon.Less(entry.ETag.Position())

@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -34,6 +35,8 @@ type host struct {
 	stoppedClock stoppedClock
 	uplinkFreeAt time.Duration
 	err          error
+
+	finishedRequests *requesttable.FinishedRequests // see getFinishedRequests
 
 	agent             *agent.Agent
 	acceptsLostWrites bool           // it recovers a group that is past the fault model

@@ -181,6 +181,7 @@ func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, er
 		read.startedAt = c.repetition.startedAt
 	}
 	request.TableCapacity = c.host.sim.tableCapacity
+	request.FinishedRequests = c.host.getFinishedRequests()
 	result, err := proposer.Write(c, request)
 	if errors.Is(err, proposer.ErrTableFull) && c.host.sim.hasSmallTables() {
 		c.host.sim.counts[CountFullTables]++

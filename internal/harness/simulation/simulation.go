@@ -108,7 +108,9 @@ type simulation struct {
 	checksOnlyResults bool
 	hasLargeChanges   bool
 	hasPatches        bool
-	tableCapacity     requesttable.Capacity // zero for the default
+	tableCapacity     requesttable.Capacity            // zero for the default
+	keptWriteCount    int                              // see getFinishedRequests
+	finishedRequests  []*requesttable.FinishedRequests // of all hosts
 	omitsValues       bool
 	queues            queueSettings
 	trace             io.Writer

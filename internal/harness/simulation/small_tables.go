@@ -76,3 +76,17 @@ func (r *record) expandTable(table []byte) []byte {
 	}
 	return table
 }
+
+// getFinishedRequests keeps only one write in a random run, which has too few for the product's limit.
+func (h *host) getFinishedRequests() *requesttable.FinishedRequests {
+	if h.finishedRequests == nil {
+		h.finishedRequests = &requesttable.FinishedRequests{KeptWriteCount: h.sim.keptWriteCount}
+		h.sim.finishedRequests = append(h.sim.finishedRequests, h.finishedRequests)
+	}
+	return h.finishedRequests
+}
+
+// isFinishedRequest reports whether the only call that has known id has ended.
+func (s *simulation) isFinishedRequest(id uint64) bool {
+	return slices.ContainsFunc(s.finishedRequests, func(finished *requesttable.FinishedRequests) bool { return finished.ContainsID(id) })
+}

@@ -50,6 +50,7 @@ func (s *simulation) drawRun() *run {
 	s.settings, s.handleRefusedMap = s.drawSettings(), r.emptyRefusingServer
 	s.createCluster(s.drawTopology(), drawElement(s.random, 1, 1, 1, 2, 3))
 	s.refusesBatches = s.seed%3 == 0
+	s.keptWriteCount = 1
 	s.drawAdversary()
 	r.drawTransport()
 	r.maxLostDiskCount = s.thresholds.GroupSize - s.thresholds.WriteQuorum

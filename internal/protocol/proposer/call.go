@@ -18,6 +18,7 @@ func Write(env Environment, request Request) (Result, error) {
 	for {
 		c := newCall(env, request)
 		result, err := c.runAttempts()
+		c.releaseEntry()
 		var failedChange changeError
 		switch {
 		case err == nil:
@@ -138,6 +139,14 @@ func newCall(env Environment, request Request) *call {
 	c.nextPrepare = register.PrepareOptions{NeedsValue: request.needsBaseValue(), StoredBytes: request.StoredBytes, AsksClocks: true}
 	c.nextPrepare.IsBlind = request.IsUnconditional
 	return c
+}
+
+// releaseEntry follows the end of the call. Its entry is still needed if a copy, or the holder of its announcement, knows its ID.
+func (c *call) releaseEntry() {
+	isPrivate := c.request.ID == 0 && c.request.Tag == 0 && c.announcement == nil
+	if isPrivate && !c.request.isPlain() {
+		c.request.FinishedRequests.AddID(c.id)
+	}
 }
 
 func drawNonzero(env Environment) uint64 { return max(env.Random(), 1) }

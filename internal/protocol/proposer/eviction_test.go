@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // checkRepetitionAfterBurst repeats a request without an ETag 10 s after its first copy and laterCount other requests.
@@ -113,6 +114,30 @@ func TestBatchFollowsTheEvictionOfOtherRefusals(t *testing.T) {
 		env := newTurnEnvironment(table, 10, makeAnnouncement(kindPatch, 1, "+other"))
 		if _, err := env.runWrite(ownPatch); err != nil || string(env.sent[0].Value) != "own+other" {
 			t.Errorf("%s: Write returned %v and stored %q, expected both patches", name, err, env.sent[0].Value)
+		}
+	}
+}
+
+func TestOnlyEntriesThatNoCallSeeksAreRemovedEarly(t *testing.T) {
+	for name, test := range map[string]struct {
+		request                Request
+		isAnnounced, isRemoved bool
+	}{
+		"update":          {isRemoved: true},
+		"request with ID": {request: Request{ID: requestID, Expected: makeETag(2)}},
+		"tagged update":   {request: Request{Tag: 1 << 60}},
+		"announced patch": {isAnnounced: true},
+	} {
+		test.request.FinishedRequests = &requesttable.FinishedRequests{KeptWriteCount: 1}
+		c := newCall(&scriptedEnvironment{}, test.request)
+		if test.isAnnounced {
+			c.announcement = []byte{1}
+		}
+		c.releaseEntry()
+		table := requesttable.Table{Entries: []requesttable.Entry{{ID: c.id, IsAnchored: true}, {ID: 1}}}
+		table.RemoveFinished(test.request.FinishedRequests)
+		if _, isFound := table.FindEntry(c.id); isFound == test.isRemoved || table.Horizon != (wire.Position{}) {
+			t.Errorf("%s: the table is %+v, expected a removal: %t", name, table, test.isRemoved)
 		}
 	}
 }

@@ -157,6 +157,7 @@ func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 	if !c.request.isPlain() {
 		addEntry(c.id, p.effect.Outcome, !c.request.needsRetention())
 	}
+	table.RemoveFinished(c.request.FinishedRequests)
 	table.EvictEntries(now, c.request.TableCapacity.EntryCount)
 	if p.effect.Stored != nil && !c.request.IsUnconditional {
 		table.LastConditional = p.etag.Position()

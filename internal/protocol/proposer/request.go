@@ -60,6 +60,8 @@ type Request struct {
 	RaisesHorizon bool
 	// RestoredRequests are those whose effects the new value may contain. None of them is evaluated again.
 	RestoredRequests []requesttable.Request
+	// FinishedRequests, unless nil, is shared by the calls of one client, which remove each other's entries once they have ended.
+	FinishedRequests *requesttable.FinishedRequests
 	// TableCapacity, unless zero, replaces requesttable.DefaultCapacity.
 	TableCapacity requesttable.Capacity
 }
