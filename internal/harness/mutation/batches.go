@@ -13,6 +13,10 @@ var batchMutations = []Mutation{
 		Test: "TestFailedPatchPrecedesThoseThatBeganLater", NeedsSchedule: true,
 	},
 	{
+		Name: "callers-clocks-order-a-batch", File: "clocks.go",
+		Old: "reading.MonotonicMicro)", New: "uint64(c.start.receivedAt.UnixMicro())+0*reading.MonotonicMicro)",
+	},
+	{
 		Name: "writer-uses-its-own-clock", File: "clocks.go",
 		Old: "voteOnTime(readings, now)", New: "now",
 		Test: "TestWritersClockNeitherDatesNorExpiresRequests", NeedsSchedule: true,
@@ -20,7 +24,7 @@ var batchMutations = []Mutation{
 	{
 		Name: "unchanged-value-needs-no-ballot", File: "exclusive.go",
 		Old: " && !c.mayConfirmBase(p, err)", New: "",
-		Test: "TestCallThatStoresNoValueExcludesEarlierWrites", NeedsSchedule: true,
+		Test: "TestCallThatStoresNoValueExcludesEarlierWrites",
 	},
 	{
 		Name: "announcement-needs-one-sender", File: "batch.go",

@@ -36,6 +36,7 @@ var timedFaults = []timedFault{
 
 // injectFaults runs the fault phase.
 func (r *run) injectFaults() {
+	r.runFailedWrites()
 	if r.hasLargeChanges || r.drawBool(0.25) {
 		r.scheduleMembershipChanges()
 	}
