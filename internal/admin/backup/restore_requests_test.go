@@ -32,7 +32,7 @@ func TestSkippedRecordGetsTheBackupsRequests(t *testing.T) {
 	r.WriteFile("value", "first")
 	r.CheckCommand("put note value --request-id first", 0, "")
 	source, requestCount := c.exportBackup(), 0
-	c.Cluster.Records = fencedRequestsStore{c.Cluster.Records, &requestCount}
+	c.Records = fencedRequestsStore{c.Records, &requestCount}
 	if c.restoreBackups(RestoreOptions{}, source); requestCount != 1 {
 		t.Errorf("the skipped record has got %d requests, expected 1", requestCount)
 	}
@@ -54,7 +54,7 @@ func TestRequestAppliesOnceAcrossAMoveToOtherSecrets(t *testing.T) {
 		r = r.UseConfig(target.Processes.AdminConfigPath())
 		r.CheckCommand("restore --no-erasure-log --secrets secrets backup", 0, "stored 1")
 		_ = r.NewCommand("put note first --request-id first").Run() // A refusal would be correct too.
-		current, err := target.Cluster.Records.Read(t.Context(), "note")
+		current, err := target.Records.Read(t.Context(), "note")
 		if requireNoError(t, err); string(current.Value) == "first" {
 			t.Error("the repetition has replaced a later write")
 		}
