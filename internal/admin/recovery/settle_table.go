@@ -36,7 +36,7 @@ func buildSettledTable(candidates []StoredCandidate, settled wire.Version, now t
 		}
 	}
 	isKept := selectNewestIDs(entriesByCandidate)
-	table.Evicted.MergeEntries(slices.DeleteFunc(requests, func(request requesttable.Entry) bool { return isKept[request.ID] }), now)
+	table.Evicted.MergeAtLatestTime(slices.DeleteFunc(requests, func(request requesttable.Entry) bool { return isKept[request.ID] }), now)
 	for _, listed := range slices.Concat(entriesByCandidate...) {
 		if !isKept[listed.ID] {
 			continue

@@ -70,3 +70,16 @@ func TestSettledTableIgnoresTheAdministratorsClock(t *testing.T) {
 		}
 	}
 }
+
+func TestSettledTableRetainsEvictedRequestsThatAreNewerThanTheStableOnes(t *testing.T) {
+	earlier := time.Unix(1e9, 0)
+	now := earlier.Add(24 * time.Hour)
+	var stable, unstable requesttable.Table
+	stable.Entries = append(stable.Entries, requesttable.NewEntry(1, earlier, requesttable.Applied, wire.Version{}))
+	unstable.Evicted.AddEntry(new(requesttable.NewEntry(2, now, requesttable.Applied, wire.Version{})))
+	candidates := []StoredCandidate{{table: unstable.Encode()}, {table: stable.Encode(), isStable: true}}
+	table := buildSettledTable(candidates, wire.Version{Counter: firstSettledNumber, UnixNano: 1}, now)
+	if _, isRetained := table.Evicted.FindOutcome(2, now.Add(requesttable.Retention)); !isRetained {
+		t.Errorf("the table is %+v, expected the request 2 for its whole retention", table)
+	}
+}

@@ -102,6 +102,22 @@ func (e *EvictedRequests) MergeEntries(entries []Entry, now time.Time) {
 	}
 }
 
+// MergeAtLatestTime is MergeEntries for a caller that knows only a time earliestNow that has passed. It gives all
+// entries that need retention then the latest of their times, which the next writer lowers if it is forged.
+func (e *EvictedRequests) MergeAtLatestTime(entries []Entry, earliestNow time.Time) {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !entry.needsRetention(earliestNow) })
+	latest := earliestNow
+	for _, entry := range entries {
+		if at := earliestNow.Add(-computeAge(entry.UnixSeconds, earliestNow)); at.After(latest) {
+			latest = at
+		}
+	}
+	for index := range entries {
+		entries[index].UnixSeconds = uint32(latest.Unix())
+	}
+	e.MergeEntries(entries, latest)
+}
+
 // countSlots returns the encoded size of the groups that have not expired at now, in IDs.
 func (e *EvictedRequests) countSlots(now time.Time) (count int) {
 	for _, group := range *e {
