@@ -18,7 +18,9 @@ const maxBatchDuration = 250 * time.Millisecond
 
 // writeInBallots writes by the protocol of package proposer.
 func (w *write) writeInBallots() (wire.Version, error) {
-	result, err := proposer.Write(w.env, w.newProposerRequest())
+	request := w.newProposerRequest()
+	request.FinishedRequests = &w.env.store.finishedRequests
+	result, err := proposer.Write(w.env, request)
 	if err != nil {
 		return wire.Version{}, err
 	}
@@ -44,7 +46,6 @@ func (w *write) newProposerRequest() proposer.Request {
 		Guard:            w.Guard,
 		RaisesHorizon:    w.FollowsLostWrites,
 		RestoredRequests: w.RestoredRequests,
-		FinishedRequests: &w.env.store.finishedRequests,
 	}
 	if w.RequestID != "" {
 		ids := w.computeStoredRequestIDs()

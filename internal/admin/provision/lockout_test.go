@@ -185,9 +185,11 @@ func TestAuditListsNoBlindWriteWithARequestIDAsARead(t *testing.T) {
 	c.waitUntil("the archive covered the present", func() bool {
 		return c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1s").Run() == nil
 	})
-	c.putRecord("key", "--request-id", "first", "--config", configPath)
+	for _, key := range []string{"key", "Patient/1/key"} {
+		c.putRecord(key, "--request-id", "first", "--config", configPath)
+	}
 	output, _ := c.newCommand(t.Context(), "audit", "--client", "ward", "--since", "1h").Output() // It names a gap before the start.
-	if regexp.MustCompile(`read +"?key`).Match(output) {
+	if regexp.MustCompile(`read +"?(Patient/1/)?key`).Match(output) {
 		t.Errorf("audit lists the write as a read: %s", output)
 	}
 }

@@ -63,7 +63,7 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 	}
 	switch {
 	case isRead(request) && sender.Role != pki.RoleRepair:
-		if request.Kind == wire.KindQuery {
+		if request.Kind == wire.KindQuery || request.IsBlind {
 			return &queryResponder{next: responder, journal: j, clientID: sender.ID, record: request.Record}
 		}
 		j.appendEntry(wire.EventRead, sender.ID, &request.Record, nil)
@@ -95,7 +95,7 @@ func isRead(request *wire.Request) bool {
 	return request.Kind.IsLookup()
 }
 
-// queryResponder records a blind write's Query as a read only if the reply discloses a value.
+// queryResponder records a blind write's Query or Prepare as a read only if the reply discloses a value.
 type queryResponder struct {
 	next     Responder
 	journal  *Journal

@@ -21,7 +21,7 @@ type PrepareOptions struct {
 	// StoredBytes is the size of the value that the caller will store, as far as it is known.
 	// A member that lacks the space does not count, because a Store on too few members would block reads.
 	StoredBytes int
-	// IsBlind marks the Prepares of a write that does not depend on the value, unless NeedsValue is set.
+	// IsBlind marks the Prepares of an unconditional write.
 	IsBlind bool
 	// AsksClocks requests PrepareResult.Clocks.
 	AsksClocks bool

@@ -128,7 +128,7 @@ func (p *Prepare) Failures() []Failure { return p.pages.Failures() }
 func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	r := &p.pages
 	request := r.prepareRequest(wire.KindPrepare)
-	request.IsBlind = p.options.IsBlind && !p.options.NeedsValue
+	request.IsBlind = p.options.IsBlind
 	if p.hasBallot() {
 		request.Minimum = p.minimum
 		request.Cursor = cursor
