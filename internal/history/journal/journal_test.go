@@ -31,6 +31,7 @@ func TestEveryRequestThatCanReturnAValueIsARead(t *testing.T) {
 		{wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueNone}, 1},
 		{wire.Request{Kind: wire.KindFetch, ValueChoice: wire.ValueHighest}, 1},
 		{wire.Request{Kind: wire.KindPrepare, ValueChoice: wire.ValueHighest}, 1},
+		{wire.Request{Kind: wire.KindPrepare, ValueChoice: wire.ValueHighest, IsBlind: true}, 1},
 		{wire.Request{Kind: wire.KindQuery, ValueChoice: wire.ValueHighest}, 1},
 		{wire.Request{Kind: wire.KindQuery, ValueChoice: wire.ValueNone}, 0},
 		{wire.Request{Kind: wire.KindFetch, ValueChoice: wire.ValueNone}, 0}, // It renews an acknowledgement (0.6 review-6).

@@ -149,10 +149,10 @@ func (e steppedClocksEnvironment) Prepare(record wire.RecordID, options register
 	return prepared, err
 }
 
-func checkRepetitionAfterClockStep(t *testing.T, step time.Duration) {
+func checkRepetitionAfterClockStep(t *testing.T, step, writerStep time.Duration) {
 	table := makeFullTable(1+requesttable.MinEntryCount, serverTime)
 	table.Entries[0].ID = requestID
-	scripted := &scriptedEnvironment{stores: []bool{true, true}}
+	scripted := &scriptedEnvironment{clockOffset: writerStep, stores: []bool{true, true}}
 	scripted.addPrepare(3, true, makeState(makeETag(2), 2, table))
 	scripted.addPrepare(4, true, scripted.getFirstSent)
 	change := func(register.ReadResult, wire.Version) (Effect, error) { return Effect{Stored: []byte("value")}, nil }
@@ -167,10 +167,10 @@ func checkRepetitionAfterClockStep(t *testing.T, step time.Duration) {
 }
 
 func TestRequestIDOutlastsASmallStepOfMostServerClocks(t *testing.T) {
-	checkRepetitionAfterClockStep(t, time.Minute)
+	checkRepetitionAfterClockStep(t, time.Minute, 0)
 }
 
 // server-clocks
 func TestRequestIDOutlastsALargeStepOfMostServerClocks(t *testing.T) {
-	checkRepetitionAfterClockStep(t, requesttable.Retention+time.Minute)
+	checkRepetitionAfterClockStep(t, requesttable.Retention+time.Minute, 0)
 }
