@@ -13,7 +13,7 @@ import (
 
 const misfiledListKey = "Patient/3/Condition"
 
-// importMisfiledCondition imports a condition of south's patient 7 into the chart 3, which has an allergy from north.
+// importMisfiledCondition imports a condition of south's patient 7 into the chart 3, which has a namesake from north.
 func (c editedCluster) importMisfiledCondition(conditionID string) {
 	c.importCondition(conditionID, "3")
 }
@@ -25,9 +25,10 @@ func (c editedCluster) importCondition(conditionID, chartID string) {
 		return path
 	}
 	allergy := `{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
-	c.cli.run(nil, "import", "--source", "north", "--allow-gap", writeFile("north.ndjson", allergy))
+	namesake := `{"resourceType":"Patient","id":"3","name":[{"family":"Birch","given":["Bob"]}],"birthDate":"1971-04-12"}`
+	c.cli.run(nil, "import", "--source", "north", "--allow-gap", writeFile("north.ndjson", namesake+"\n"+allergy))
 	condition := `{"resourceType":"Condition","id":"` + conditionID + `","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`
-	patient := `{"resourceType":"Patient","id":"7","name":[{"family":"Birch"}],"birthDate":"1971-04-12"}`
+	patient := `{"resourceType":"Patient","id":"7","name":[{"family":"Birch","given":["Bob"]}],"birthDate":"1971-04-12"}`
 	imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap",
 		"--patient-map", writeFile("map.csv", "source_id,patient_id\n7,"+chartID+"\n"), writeFile("south.ndjson", patient+"\n"+condition))
 	requireSubstrings(c.t, imported.stdout, "run south-")

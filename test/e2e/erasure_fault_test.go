@@ -208,7 +208,7 @@ func (f erasureFixture) runKilledErasure(steps *stepCounter, patientID string, s
 }
 
 func TestErasureThatIsKilledAtAnyWriteCanBeRepeated(t *testing.T) {
-	const patientCount = 16
+	const patientCount = 18
 	c, archived := startArchivedCluster(t)
 	var steps stepCounter
 	restartInTestProcess(t, c.Servers[0], server.Options{WrapHandler: steps.wrapHandler})

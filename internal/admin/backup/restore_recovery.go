@@ -79,7 +79,13 @@ func (r *recordRestorer) mayBeFailedWrite(current records.Record, record bulk.Re
 	source := provenance.GetSourceVersion(current.Plaintext, current.Version)
 	isMarkedCopy := provenance.Decode(current.Plaintext).IsIncomplete(provenance.RestoreOwner)
 	isChoice := source != current.Version && !isMarkedCopy
-	isSuspect := source.Sequence == 0 && (isChoice || source.UnixNano < r.header.StartedAt.UnixNano())
+	// A blind write adds 1 to its base's counter. So one that precedes the backup's value has at most this counter.
+	maxEarlierCounter := record.Slot.Counter
+	if mayBeEdit := record.Slot.Sequence > 0 || r.header.Epoch == 0; mayBeEdit {
+		maxEarlierCounter++
+	}
+	isUnorderedChoice := isChoice && source.Counter <= maxEarlierCounter
+	isSuspect := source.Sequence == 0 && (isUnorderedChoice || source.UnixNano < r.header.StartedAt.UnixNano())
 	return isSuspect && record.Slot.Less(bulk.GetSlot(source)) && r.isSuspendedSinceBackup(record.Key)
 }
 
