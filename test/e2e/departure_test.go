@@ -23,19 +23,23 @@ func TestHistoryOfAChartWithholdsAPatientWhoHasLeftIt(t *testing.T) {
 				return path
 			}
 			const ownKey, formerKey = "Patient/3/AllergyIntolerance", "Patient/3/Condition"
-			ownExport := `{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
+			formatNamesake := func(id string) string {
+				return `{"resourceType":"Patient","id":"` + id + `","name":[{"family":"Birch","given":["Bob"]}],"birthDate":"1971-04-12"}` + "\n"
+			}
+			ownExport := formatNamesake("3") +
+				`{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
 			c.cli.requireExit(0, "import", "--source", "north", "--allow-gap", writeFile("north.ndjson", ownExport))
 			f.readWholeHistory(ownKey)
 			f.putArchivedValue(ownKey, "edited")
-			importCondition := func(id, chartID string) {
-				exportPath := writeFile("south.ndjson",
+			importCondition := func(id, chartID, patient, expectedText string) {
+				exportPath := writeFile("south.ndjson", patient+
 					`{"resourceType":"Condition","id":"`+id+`","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`)
 				patientMap := writeFile("map.csv", "source_id,patient_id\n7,"+chartID+"\n")
 				// After an unbinding, the patient is out of date, which is the exit code 6.
 				imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap", "--patient-map", patientMap, exportPath)
-				requireSubstrings(t, imported.stdout, "1 added")
+				requireSubstrings(t, imported.stdout, expectedText)
 			}
-			importCondition("first", "3")
+			importCondition("first", "3", formatNamesake("7"), "2 added")
 			wrong := f.readWholeHistory(formerKey).Entries[0].Version
 			c.cli.requireExit(0, departure...)
 
@@ -50,7 +54,7 @@ func TestHistoryOfAChartWithholdsAPatientWhoHasLeftIt(t *testing.T) {
 			}
 			requireSubstrings(t, c.cli.requireExit(0, "get", "--version", wrong.String(), formerKey).stdout, "secret")
 
-			importCondition("second", "9")
+			importCondition("second", "9", "", "1 added")
 			f.putArchivedValue(formerKey, "current")
 			c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
 			c.cli.requireExit(1, "get", "--version", wrong.String(), formerKey)
