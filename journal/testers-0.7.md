@@ -22,7 +22,7 @@ At fc1e0a9f, 151 of 163 passed unchanged, in one run without the controls.
 
 | Scripts | Why they do not pass |
 |---|---|
-| cluster-9, regressions-2, user-16 | The bug is open. |
+| cluster-9, regressions-2, user-16 | The bug was open. |
 | cluster-10 | It needs `reconcile --inventory`. |
 | core-6 | It faked a wait with a client's clock. It passes with `--wait`. |
 | fhir-15, fhir-16 | Their set-up needs a create that the API now refuses. |
@@ -39,6 +39,6 @@ At d8e55802, 158 of 163 controls passed. Those of core-6, fhir-15, fhir-16, rest
 
 - **Revocation:** wiped servers may satisfy an archive's request for the list. An indexed host without a record is skipped. A liar that has just joined may block `cluster apply`. `key activate` accepts an unpublished key after lost disks (seen once).
 - **Writes:** a correct member with a very long pending list may be asked without end. `settle` may date evicted IDs too early. Slow readers may exhaust a server's budget for replies.
-- **Disks:** `recover` sets floors without a witness, which leaves a gap in the proof of reinstatement. A crash inside `ChangeDirectoryID` may count as a loss. A revoked agent's tables are ignored, and an agent's downgrade drops its directory numbers.
+- **Disks:** A server on a full disk keeps its table of positions only in memory. No tester has tried [the order of directories](directory-order.md) or [missed writes](missed-writes.md).
 - **History:** old archive volumes may serve former charts to `revert`. Lasting slow clocks near an archive may make `revert` restore a stale value. One soak missed two values beside a running archive.
 - **Import and restore:** an undo or a move during an export; `--part` with `abandon`; pinned Medications beside restore, revert and erase; every import was once refused after a killed confirmation and lost disks.
