@@ -21,4 +21,5 @@ A source may correct its own patient's gender or identifiers, so those never blo
 **Format.** A stored person has three more fields, which gob adds without a new format: release 0.6.0 ignores and drops them, and zero means unknown. They take up to about 60 bytes, for at most six identifiers.
 
 **Cost.** A source's first export of Patients after the upgrade rewrites their bindings and charts once. A correct map needs a confirmation if both names are plain text, if the sources use one system's URI for different numbers,
-or if a source without Patients was first. Existing bindings are not judged again.
+or if a source without Patients was first. If that source has no entry left in the chart, [admission](admission-to-a-chart.md) refuses the confirmation until its patient is unbound.
+Existing bindings are not judged again.
