@@ -7,4 +7,4 @@
 - **Fix:** Restore compares it with [the backup's own copy](../restored-persons.md), and export watches the command lock.
 - **Test:** `TestNoClockOrdersABackupAndAChangeOfPerson` and `TestExportNoticesAChangeOfPersonByASlowClock` in internal/admin/fhirimport.
 - **Cost:** The backup of an unrelated cluster restores no chart that was ever reassigned in the target.
-- **Limits:** The clocks still decide for a change during an export that an earlier release wrote, or that was kept after three scans.
+- **Limits:** The clocks still decide for a change during an export that an earlier release wrote, or that was kept after three scans. `TestNoClockHidesAChangeOfPersonDuringAKeptExport` is expected to fail.

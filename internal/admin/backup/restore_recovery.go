@@ -79,7 +79,8 @@ func (r *recordRestorer) mayBeFailedWrite(current records.Record, record bulk.Re
 	source := provenance.GetSourceVersion(current.Plaintext, current.Version)
 	isMarkedCopy := provenance.Decode(current.Plaintext).IsIncomplete(provenance.RestoreOwner)
 	isChoice := source != current.Version && !isMarkedCopy
-	// A blind write adds 1 to its base's counter. So one that precedes the backup's value has at most this counter.
+	// A blind write adds 1 to the counter that b+1 servers have reached, so one that precedes the backup's value has at
+	// most this counter, unless it has followed other failed writes.
 	maxEarlierCounter := record.Slot.Counter
 	if mayBeEdit := record.Slot.Sequence > 0 || r.header.Epoch == 0; mayBeEdit {
 		maxEarlierCounter++

@@ -10,11 +10,14 @@ import (
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/pki"
 )
 
 const (
@@ -202,5 +205,33 @@ func TestNoClockOrdersABackupAndAChangeOfPerson(t *testing.T) {
 			counts, err := c.Restore(t.Context(), later, options)
 			c.CheckCounts(counts, err, bulk.Counts{Stored: 1, SkippedIdentical: 1})
 		})
+	}
+}
+
+func TestNoClockHidesAChangeOfPersonDuringAKeptExport(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "listed-11", "expected one person", func(t *testing.T) {
+		c, target := newNamedChartOfA(t), newNamedCluster(t, "new")
+		export := c.beginBackupAt(time.Now().Add(time.Hour))
+		export.AddRecords(formatKey(0))
+		requireNoError(t, c.reassignUnderLock())
+		target.restoreUnlessOtherPerson(export.Finish())
+		target.checkOnePerson()
+	})
+}
+
+func TestPartWithMarkedListsReleasesTheLock(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	saved := c.beginBackup().Finish()
+	requireNoError(t, c.unbindUnderLock())
+	c.losePersonRecords()
+	c.Connection.Identity.Role = pki.RoleAdmin
+	options := backup.RestoreOptions{Part: backup.Part{Number: 1, Count: 1}}
+	if _, err := c.Restore(t.Context(), saved, options); !errors.Is(err, backup.ErrMarkedLists) {
+		t.Fatalf("error = %v, expected ErrMarkedLists", err)
+	}
+	if lock, err := commandlock.ReadState(t.Context(), c.Records); lock.Holder != nil || err != nil {
+		t.Errorf("the lock's holder is %v, error %v; expected none", lock.Holder, err)
 	}
 }
