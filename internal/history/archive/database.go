@@ -68,6 +68,9 @@ func openDatabase(
 	options.Levels[0].BlockSize = 32 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if err := checkManifest(directory); err != nil {
+		return database{}, storedCoverage{}, err
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return database{}, storedCoverage{}, err
