@@ -66,7 +66,7 @@ the cluster answers nothing for a few seconds. If all servers have one map, noth
 	return command
 }
 
-// addOtherValueKeys does nothing if --other-secrets is not set. This copy's own keys stay the newest.
+// addOtherValueKeys does nothing if --other-secrets is not set.
 func (a *administration) addOtherValueKeys() error {
 	flag := a.command.Flag("other-secrets")
 	if !flag.Changed {

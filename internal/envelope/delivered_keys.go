@@ -50,13 +50,26 @@ func (s *Secrets) hasValueKeysOf(other *Secrets) bool {
 	return !slices.ContainsFunc(other.ValueKeys, func(key ValueKey) bool { return !s.hasValueKey(key.ID) })
 }
 
-// mergeValueKeys replaces ValueKeys with those of delivered, followed by the others. Both have the oldest key first.
+// mergeValueKeys replaces ValueKeys with the keys of both files, each of which has the oldest key first.
+// Only where neither file orders two keys do their creation times decide.
 func (s *Secrets) mergeValueKeys(delivered *Secrets) error {
 	if delivered.RecordIDSecret != s.RecordIDSecret {
 		return errors.New("the delivered secrets have another record_id_secret")
 	}
-	others := slices.DeleteFunc(slices.Clone(s.ValueKeys), func(key ValueKey) bool { return delivered.hasValueKey(key.ID) })
-	s.ValueKeys = slices.Concat(delivered.ValueKeys, others)
+	merged := slices.Clone(delivered.ValueKeys)
+	nextIndex := 0 // in merged, after the last key of s
+	for _, key := range s.ValueKeys {
+		index := slices.IndexFunc(merged, func(other ValueKey) bool { return other.ID == key.ID })
+		if index < 0 {
+			isLater := func(other ValueKey) bool { return s.hasValueKey(other.ID) || other.CreatedAt.After(key.CreatedAt) }
+			for index = nextIndex; index < len(merged) && !isLater(merged[index]); {
+				index++
+			}
+			merged = slices.Insert(merged, index, key)
+		}
+		nextIndex = max(nextIndex, index+1)
+	}
+	s.ValueKeys = merged
 	return nil
 }
 
