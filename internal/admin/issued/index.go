@@ -87,20 +87,31 @@ func (d Directory) useIndex(steps ...func(*Index) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %s: %v", errDamagedIndex, d.IndexPath, cause)
+			err = d.wrapDamage(fmt.Errorf("%v", cause))
 		}
 	}()
 	database, err := bbolt.Open(d.IndexPath, fileMode, nil)
 	if err != nil {
-		return fmt.Errorf("%w: %s: %w", errDamagedIndex, d.IndexPath, err)
+		return d.wrapDamage(err)
 	}
 	defer database.Close()
+	if err := checkPages(database); err != nil {
+		return d.wrapDamage(err)
+	}
 	for _, step := range steps {
 		if err := d.runTransaction(database, step); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// wrapDamage returns nil for a nil cause.
+func (d Directory) wrapDamage(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %s: %w", errDamagedIndex, d.IndexPath, cause)
 }
 
 // runTransaction commits only after a change, so that a query does not wait for the disk.
@@ -113,7 +124,7 @@ func (d Directory) runTransaction(database *bbolt.DB, step func(*Index) error) e
 	isNew := transaction.Bucket(bucketName) == nil
 	bucket, err := transaction.CreateBucketIfNotExists(bucketName)
 	if err != nil {
-		return err
+		return d.wrapDamage(err)
 	}
 	bucket.FillPercent = 0.9
 	index := &Index{directory: d, bucket: bucket}

@@ -100,7 +100,7 @@ func (x *Index) findNeighbors(key string) (previous record, followingKey string)
 }
 
 func (x *Index) writeRecord(written record, nextKey string) error {
-	return x.bucket.Put([]byte(written.key), written.encodeValue(nextKey))
+	return x.directory.wrapDamage(x.bucket.Put([]byte(written.key), written.encodeValue(nextKey)))
 }
 
 func (x *Index) putRecord(added record) error {
@@ -115,5 +115,5 @@ func (x *Index) deleteRecord(key string) error {
 	if err := x.writeRecord(x.findNeighbors(key)); err != nil {
 		return err
 	}
-	return x.bucket.Delete([]byte(key))
+	return x.directory.wrapDamage(x.bucket.Delete([]byte(key)))
 }
