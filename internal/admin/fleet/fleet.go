@@ -180,21 +180,22 @@ func readDocument(ctx context.Context, store *records.Store, key string) (record
 	return record, nil
 }
 
-// CheckActivation returns an error if Publish has ever run in the cluster, but has not delivered keyID to every host.
+// CheckActivation returns an error if Publish may have run in the cluster, but has not delivered keyID to every host.
 // It reads each host's record, because the administrator may have issued certificates since the publication.
 func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.KeyID, admin config.Client) error {
 	marker, err := store.Read(ctx, markerKey)
 	if err != nil {
 		return fmt.Errorf("cannot tell whether value key %s is published: %w", keyID, err)
 	}
-	if marker.Version.IsZero() {
-		return nil
-	}
-	authority, err := admin.LoadAuthority()
+	issuer, err := provision.OpenIssuer(admin)
 	if err != nil {
 		return err
 	}
-	issuer, err := provision.OpenIssuer(admin)
+	// A recovery may have lost the marker, and no backup has it.
+	if marker.Version.IsZero() && issuer.Map().Recovery.RecoveredEpoch == 0 {
+		return nil
+	}
+	authority, err := admin.LoadAuthority()
 	if err != nil {
 		return err
 	}

@@ -236,3 +236,17 @@ func TestPublicationWithdrawsAnotherDirectorysKeyOnlyOnRequest(t *testing.T) {
 	c.expectText(c.runFailingCommand(1, "fleet", "publish", restored), "--withdraw-keys")
 	c.runCommand(0, "fleet", "publish", "--withdraw-keys", restored)
 }
+
+// s2ops-11. A recovery that has lost the records of a publication leaves the same state.
+func TestKeyActivationNeedsAPublicationAfterARecovery(t *testing.T) {
+	c := startCluster(t)
+	c.createWorkstation("ward")
+	_, store := c.openAdminStore()
+	spec := store.Map().NewSuccessor(store.Map().Servers, nil)
+	spec.Recovery.RecoveredEpoch = spec.Epoch
+	c.signMap(spec, 0, len(c.Servers)-1)
+	keyID := c.addValueKey()
+	c.expectText(c.runFailingCommand(1, "key", "activate", keyID), "is not published")
+	c.runCommand(0, "fleet", "publish")
+	c.runCommand(0, "key", "activate", keyID)
+}
