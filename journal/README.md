@@ -32,6 +32,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Every version has a successor](replaceable-versions.md)
 - [Spellings of one request](request-spellings.md)
 - [Time and order from the servers' clocks](server-clocks.md)
+- [Ages of request IDs from the servers' uptimes](request-ages.md)
 
 ## Client and transport
 
@@ -90,6 +91,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Bulk copies](bulk-copies.md)
 - [Sketches: a catch-up that costs what was missed](catch-up-sketches.md)
 - [Agents share disk positions through the servers](shared-positions.md)
+- [Ordering a directory that no entry names](directory-order.md)
+- [Servers keep traces of the writes that they miss](missed-writes.md)
 - [No failure of an archive ends repair](archive-failures.md)
 
 ## Membership and security
@@ -125,6 +128,9 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Repeated FHIR writes without a request ID](fhir-repetitions.md)
 - [One rule resolves references](reference-resolution.md)
 - [A dose keeps the Medication that it was written for](medication-versions.md)
+- [A second patient joins a chart only on evidence](evidence-of-identity.md)
+- [An empty list is an answer only for an exported type](exported-types.md)
+- [A person whose entries are in several charts](merged-patients.md)
 
 ## Import and backup
 
@@ -141,6 +147,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [The speed of a restore](restore-speed.md)
 - [A chart admits a patient only after reading its lists](admission-to-a-chart.md)
 - [One bulk command at a time](command-lock.md)
+- [A restore marks each list whose person it cannot prove](restored-persons.md)
 - [A Patient names its chart's lists](list-types.md)
 - [A chart that keeps an edited Patient](removed-patients.md)
 - [A list records its chart's departures and reassignments](binding-marks.md)
@@ -156,6 +163,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 ## Test methods
 
 - [How the simulator checks, and what it found](simulator.md)
+- [Schedules for calls that follow a failed write](failed-write-schedules.md)
 - [The production transport in the simulator](client-load-simulation.md)
 - [Liars that collude without talking](byzantine-test-servers.md)
 - [Checking histories with hundreds of concurrent operations per key](history-checker.md)
