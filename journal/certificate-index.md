@@ -23,7 +23,7 @@ A rebuild takes most of a minute, which a quarantine cannot afford. A site's ent
 
 bbolt has no checksums in its data pages. Each value therefore starts with a checksum of its record and of the following key. A search verifies the record before
 its position and those that it returns, so it notices a damaged or skipped key. A checksum of the whole file would make every addition read all of it.
-The former copy of a leaf has valid checksums, so each use first checks that the pages form a tree without a free page. That reads the branches and each leaf's header.
+The former copy of a leaf has valid checksums, so each command first checks that the pages form a tree without a free page. That reads the branches and each leaf's header.
 The results below predate these checks.
 
 ## Results

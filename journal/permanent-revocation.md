@@ -30,5 +30,8 @@ The command refuses a selection that takes a group's write quorum, unless it get
 `cluster apply` revokes a site after the last epoch, because its servers supply their copies until then. The map then no longer names the site,
 so the command first saves its intent in `removed-sites.json`, and a repetition finishes it. The map's history could not replace that file: it does not say whether the operator kept the clients.
 
-A site with no known certificate but those of its servers is not revoked. Otherwise removing the only server of a site could never be undone, with no gain in the usual case.
-A restored directory may not know the site's workstations, so the command prints how to revoke the site anyway.
+A site with no known certificate but those of its servers keeps its name. Otherwise removing the only server of a site could never be undone.
+A restored directory may not know the site's workstations, so the list gains the entry `clients/SECONDS/SITE`, which revokes the site's other roles up to that time.
+
+The time is an hour ahead, because a certificate is valid from an hour before its issuance. It therefore covers every certificate that is valid at the removal, and their renewals.
+A certificate that is issued for the site within that hour is postdated. A permanent cutoff would need no clock, but the returned site could never have a workstation.

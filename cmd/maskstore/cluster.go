@@ -281,7 +281,7 @@ func (a *administration) planChange(target []cluster.Server) (plan changePlan, i
 }
 
 func (a *administration) revokeRemovedSites(issuer *provision.Issuer, removal provision.SiteRemoval) error {
-	sites := removal.ListSitesToRevoke()
+	sites := removal.ListSitesThatLoseClients()
 	if len(sites) == 0 {
 		return nil
 	}

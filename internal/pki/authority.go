@@ -40,7 +40,7 @@ func NewAuthority(clusterID string) (*Authority, error) {
 	key, now := GenerateKey(), time.Now()
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: clusterID},
-		NotBefore:             now.Add(-clockSkewAllowance),
+		NotBefore:             now.Add(-ClockSkewAllowance),
 		NotAfter:              now.AddDate(authorityValidityYears, 0, 0),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
@@ -102,7 +102,7 @@ func (a *Authority) Renew(previous Identity, publicKey ed25519.PublicKey, now ti
 	}
 	increment := make([]byte, serialIncrementBytes)
 	rand.Read(increment)
-	return a.signCertificate(previous, publicKey, serial.Add(serial, new(big.Int).SetBytes(increment)), previous.NotBefore.Add(clockSkewAllowance), now, validity)
+	return a.signCertificate(previous, publicKey, serial.Add(serial, new(big.Int).SetBytes(increment)), previous.NotBefore.Add(ClockSkewAllowance), now, validity)
 }
 
 // CheckSignature returns an error unless this authority signed the PEM certificate, which may have expired.
@@ -127,7 +127,7 @@ func (a *Authority) signCertificate(identity Identity, publicKey ed25519.PublicK
 	template := &x509.Certificate{
 		SerialNumber: serial,
 		Subject:      identity.getSubject(),
-		NotBefore:    issuedAt.Add(-clockSkewAllowance),
+		NotBefore:    issuedAt.Add(-ClockSkewAllowance),
 		NotAfter:     now.Add(validity),
 		ExtKeyUsage:  extendedKeyUsages[identity.Role],
 	}

@@ -24,8 +24,8 @@ import (
 const (
 	// ExpiryWarningPeriod is how long before its expiry a certificate causes warnings.
 	ExpiryWarningPeriod = 30 * 24 * time.Hour
-	// clockSkewAllowance is how long before its issuance a certificate is valid.
-	clockSkewAllowance = time.Hour
+	// ClockSkewAllowance is how long before its issuance a certificate is valid.
+	ClockSkewAllowance = time.Hour
 	// maxNameBytes is X.509's limit for a common name.
 	maxNameBytes = 64
 )
@@ -76,7 +76,7 @@ type Identity struct {
 	NotBefore time.Time `json:"not_before"`
 	NotAfter  time.Time `json:"not_after"`
 	KeyHash   KeyHash   `json:"-"` // may be zero in a saved cookie
-	// PostdatedTo, if set, is the time of issuance for revocations. Only stored certificates and their renewals have it.
+	// PostdatedTo, if set, is the time of issuance for revocations. It lets a certificate follow a cutoff that is still ahead.
 	PostdatedTo time.Time `json:"postdated_to,omitzero"`
 	// HoldsAuthorityKey is true for a peer that has called Credentials.UseAuthorityKey.
 	HoldsAuthorityKey bool `json:"-"`
@@ -96,7 +96,7 @@ func (i Identity) IssuedAt() time.Time {
 	if !i.PostdatedTo.IsZero() {
 		return i.PostdatedTo
 	}
-	return i.NotBefore.Add(clockSkewAllowance)
+	return i.NotBefore.Add(ClockSkewAllowance)
 }
 
 // ExpiresSoon reports whether the certificate expires within ExpiryWarningPeriod of now.

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,17 @@ type Directory struct {
 	// IndexPath is outside Path. If it is empty, Query must not be called.
 	IndexPath string
 	Authority *pki.Authority
+
+	// hasCheckedPages, unless nil, lets further uses skip checkPages once that has passed. It takes time in proportion
+	// to the index, and the renewal of a fleet adds a certificate for each host.
+	hasCheckedPages *atomic.Bool
+}
+
+// WithIndex returns a copy of d with the given IndexPath, for the use of one command.
+func (d Directory) WithIndex(path string) Directory {
+	d.IndexPath = path
+	d.hasCheckedPages = &atomic.Bool{}
+	return d
 }
 
 // Certificate is one that the directory's authority has signed.

@@ -95,8 +95,13 @@ func (d Directory) useIndex(steps ...func(*Index) error) (err error) {
 		return d.wrapDamage(err)
 	}
 	defer database.Close()
-	if err := checkPages(database); err != nil {
-		return d.wrapDamage(err)
+	if d.hasCheckedPages == nil || !d.hasCheckedPages.Load() {
+		if err := checkPages(database); err != nil {
+			return d.wrapDamage(err)
+		}
+	}
+	if d.hasCheckedPages != nil {
+		d.hasCheckedPages.Store(true)
 	}
 	for _, step := range steps {
 		if err := d.runTransaction(database, step); err != nil {

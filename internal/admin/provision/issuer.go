@@ -66,7 +66,7 @@ func newIssuer(authority *pki.Authority, store *cluster.Store, admin config.Clie
 	publisher := &distribution.Publisher{Store: store, Key: authority.Key(), DownloadTimeout: pullTimeout / 2}
 	directory := issued.Directory{Path: admin.Admin.IssuedDirectory, Authority: authority}
 	if admin.StateDirectory != "" { // CreateCluster has none, and only adds certificates.
-		directory.IndexPath = filepath.Join(admin.StateDirectory, issuedIndexFileName)
+		directory = directory.WithIndex(filepath.Join(admin.StateDirectory, issuedIndexFileName))
 	}
 	return &Issuer{authority: authority, store: store, admin: admin, issued: directory, publisher: publisher}
 }
@@ -166,6 +166,9 @@ func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.Public
 		return Certificate{}, err
 	}
 	identity.PostdatedTo = time.Time{}
+	if cutoff := i.store.Revocations().GetClientCutoff(identity.Site); identity.Role != pki.RoleServer && !issuedAt.After(cutoff) {
+		identity.PostdatedTo = cutoff.Add(time.Second) // The site was removed a short time ago.
+	}
 	certificatePEM, err := i.authority.Issue(identity, publicKey, issuedAt, validity)
 	if err != nil {
 		return Certificate{}, err

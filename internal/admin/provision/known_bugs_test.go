@@ -31,17 +31,3 @@ func TestKnownBugRevokedAgentMarksTheDiskOfAServerThatMissedTheRevocation(t *tes
 		}
 	})
 }
-
-// 0.6 listed-15
-func TestKnownBugRestoredDirectoryLeavesARemovedSiteUnrevoked(t *testing.T) {
-	knownbug.ExpectFailure(t, "listed-15", "the workstation of the removed site still reads", func(t *testing.T) {
-		c := startWithSpareSites(t)
-		c.putRecord("key")
-		restoredFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
-		configPath := c.createWorkstation("ward")
-		c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(c.Map().Servers[1:]), restoredFlag)
-		if c.newCommand(t.Context(), "get", "key", "--config", configPath, "--timeout", waitTimeout.String()).Run() == nil {
-			t.Error("the workstation of the removed site still reads")
-		}
-	})
-}

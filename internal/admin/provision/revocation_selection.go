@@ -59,18 +59,24 @@ func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) 
 // checkSelection fails if the revocation of selection and selectedKeys would include the administrator's
 // own certificate, which it returns, or cause an outage that selection does not accept.
 func (i *Issuer) checkSelection(selection Selection, selectedKeys map[pki.KeyHash]bool) (own Certificate, err error) {
-	ownPEM, err := os.ReadFile(i.admin.CertificateFile)
-	if err != nil {
+	if own, err = i.readOwnCertificate(); err != nil {
 		return own, err
 	}
-	own, err = i.parseCertificate(ownPEM)
-	if err == nil && (selectedKeys[own.KeyHash] || selection.coversHost(own.ID, own.Site)) {
+	if selectedKeys[own.KeyHash] || selection.coversHost(own.ID, own.Site) {
 		return own, fmt.Errorf("the selection includes %s, which sends the list; first replace it with a certificate for a new key", i.admin.CertificateFile)
 	}
 	if selection.AcceptsOutage {
 		return own, nil
 	}
 	return own, i.checkRemainingQuorums(selection)
+}
+
+func (i *Issuer) readOwnCertificate() (Certificate, error) {
+	ownPEM, err := os.ReadFile(i.admin.CertificateFile)
+	if err != nil {
+		return Certificate{}, err
+	}
+	return i.parseCertificate(ownPEM)
 }
 
 // findSelection fails if an element of selection matches no certificate, server or revoked site, which is probably a typing error.

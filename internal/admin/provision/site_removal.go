@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -38,6 +39,9 @@ type RemovedSite struct {
 	// It includes expired ones, which can be renewed.
 	CertificateCount int  `json:"certificate_count"`
 	WillBeRevoked    bool `json:"will_be_revoked"`
+	// WillLoseUnknownClients applies to a site for which this directory has only servers. It may be an old copy,
+	// so the other certificates that the site has by then are revoked. The site can return under its name.
+	WillLoseUnknownClients bool `json:"will_lose_unknown_clients"`
 }
 
 // SiteRemoval says what happens to each site that a membership change removes.
@@ -46,10 +50,14 @@ type SiteRemoval []RemovedSite
 // WriteText prints one line for each site.
 func (r SiteRemoval) WriteText(output io.Writer) {
 	for _, site := range r {
-		if site.WillBeRevoked {
+		switch {
+		case site.WillBeRevoked:
 			fmt.Fprintf(output, "Afterwards site %q is revoked permanently, with %d certificates of workstations and other hosts. "+
 				"To prevent that, pass --keep-clients %[1]q.\n", site.Site, site.CertificateCount)
-		} else {
+		case site.WillLoseUnknownClients:
+			fmt.Fprintf(output, "Site %q can return with its servers. Any workstations and other hosts that this directory does not know there "+
+				"are revoked afterwards. To prevent that, pass --keep-clients %[1]q. To revoke the servers too, run: maskstore cert revoke --site %[1]q\n", site.Site)
+		default:
 			fmt.Fprintf(output, "Site %q is not revoked, and has %d certificates of workstations and other hosts. "+
 				"To revoke it afterwards, run: maskstore cert revoke --site %[1]q\n", site.Site, site.CertificateCount)
 		}
@@ -57,9 +65,18 @@ func (r SiteRemoval) WriteText(output io.Writer) {
 }
 
 // ListSitesToRevoke returns the sites with WillBeRevoked.
-func (r SiteRemoval) ListSitesToRevoke() (sites []string) {
+func (r SiteRemoval) ListSitesToRevoke() []string {
+	return r.listSites(func(site RemovedSite) bool { return site.WillBeRevoked })
+}
+
+// ListSitesThatLoseClients returns the sites with WillBeRevoked or WillLoseUnknownClients.
+func (r SiteRemoval) ListSitesThatLoseClients() []string {
+	return r.listSites(func(site RemovedSite) bool { return site.WillBeRevoked || site.WillLoseUnknownClients })
+}
+
+func (r SiteRemoval) listSites(isSelected func(RemovedSite) bool) (sites []string) {
 	for _, site := range r {
-		if site.WillBeRevoked {
+		if isSelected(site) {
 			sites = append(sites, site.Site)
 		}
 	}
@@ -67,8 +84,8 @@ func (r SiteRemoval) ListSitesToRevoke() (sites []string) {
 }
 
 // PlanSiteRemoval returns the sites that a change to the servers in target removes, and those of an interrupted change.
-// Each will be revoked, unless it is in keptSites, has only servers, which can access no record of another host,
-// or got its first server in the unfinished change, whose undo must restore the former state.
+// Each loses its clients, unless it is in keptSites, or got its first server in the unfinished change, whose undo must
+// restore the former state. One that has only servers, which can access no record of another host, keeps its name.
 func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (SiteRemoval, error) {
 	sites, err := i.loadRemovedSites()
 	if err != nil {
@@ -99,6 +116,13 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 		return nil, err
 	}
 	certificates = selectCurrent(certificates)
+	own, err := i.readOwnCertificate() // An old copy of the directory may lack it.
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(certificates, func(c Certificate) bool { return c.KeyHash == own.KeyHash }) {
+		certificates = append(certificates, own)
+	}
 	for _, site := range keptSites { // A misspelled name would not prevent the revocation.
 		hasCertificate := slices.ContainsFunc(certificates, func(c Certificate) bool { return containsSite([]string{site}, c.Site) })
 		if containsSite(targetSites, site) || (!containsSite(sites, site) && !hasCertificate) {
@@ -131,6 +155,7 @@ func (i *Issuer) planRemovedSite(site string, certificates []Certificate, isKept
 		removed.CertificateCount++
 	}
 	removed.WillBeRevoked = !isKept && removed.CertificateCount > 0
+	removed.WillLoseUnknownClients = !isKept && removed.CertificateCount == 0
 	return removed, nil
 }
 
@@ -156,9 +181,9 @@ func (i *Issuer) loadRemovedSites() ([]string, error) {
 	return stored.Sites, nil
 }
 
-// SaveSiteRemoval replaces the saved sites with those that removal revokes. It precedes the change, under the membership lock.
+// SaveSiteRemoval replaces the saved sites with those that lose their clients. It precedes the change, under the membership lock.
 func (i *Issuer) SaveSiteRemoval(removal SiteRemoval) error {
-	sites := removal.ListSitesToRevoke()
+	sites := removal.ListSitesThatLoseClients()
 	if len(sites) == 0 && CheckAbsent(i.getRemovedSitesPath()) == nil {
 		return nil
 	}
@@ -169,10 +194,14 @@ func (i *Issuer) SaveSiteRemoval(removal SiteRemoval) error {
 	return atomicfile.Write(i.getRemovedSitesPath(), encoded, publicFileMode)
 }
 
-// CompleteSiteRemoval follows the change. It revokes the sites of removal, which must name at least one,
+// CompleteSiteRemoval follows the change. It signs and sends the revocations that removal plans,
 // and fails unless a write quorum of every group has the revocation. Each of these two steps may take timeout.
 func (i *Issuer) CompleteSiteRemoval(ctx context.Context, removal SiteRemoval, timeout time.Duration) (RevocationReport, error) {
-	report, err := i.Revoke(ctx, Selection{Sites: removal.ListSitesToRevoke()}, timeout)
+	var report RevocationReport
+	err := i.revokeUnknownClients(removal)
+	if err == nil {
+		report, err = i.Revoke(ctx, Selection{Sites: removal.ListSitesToRevoke()}, timeout)
+	}
 	if err != nil {
 		return report, err
 	}
@@ -182,4 +211,21 @@ func (i *Issuer) CompleteSiteRemoval(ctx context.Context, removal SiteRemoval, t
 		return report, err
 	}
 	return report, i.SaveSiteRemoval(nil)
+}
+
+// revokeUnknownClients signs an entry for each site with WillLoseUnknownClients. Its cutoff covers every
+// certificate that is valid now, also from a clock that is ahead, and those postdated after an earlier removal.
+func (i *Issuer) revokeUnknownClients(removal SiteRemoval) error {
+	if err := i.store.Reload(); err != nil {
+		return err
+	}
+	var entries []string
+	for _, site := range removal.listSites(func(site RemovedSite) bool { return site.WillLoseUnknownClients }) {
+		cutoff := slices.MaxFunc([]time.Time{
+			time.Now().Add(pki.ClockSkewAllowance), i.store.Revocations().GetClientCutoff(site).Add(time.Second),
+		}, time.Time.Compare)
+		entries = append(entries, revocation.NewClientsEntry(site, cutoff))
+	}
+	_, err := i.store.PublishRevocations(entries, nil, i.authority.Key())
+	return err
 }

@@ -58,3 +58,22 @@ func TestRemovalRevokesNoAdministrator(t *testing.T) {
 	output := c.runFailingCommand(1, "cluster", "apply", "--inventory", c.writeInventory(c.Map().Servers[1:]))
 	c.expectText(output, `would revoke admin "deputy"`)
 }
+
+// 0.6 listed-15
+func TestRemovalRevokesWorkstationsThatARestoredDirectoryLacks(t *testing.T) {
+	c := startWithSpareSites(t)
+	servers := c.Map().Servers
+	restoredFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
+	configPath := c.createWorkstation("ward")
+	c.putRecord("key", "--config", configPath)
+	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[1:]), restoredFlag)
+	for _, server := range c.Servers[1:] {
+		c.expectAccess(configPath, server, false)
+	}
+
+	// The site returns with its former server, and only its new workstations have access.
+	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers), restoredFlag)
+	c.expectAccess(configPath, c.Servers[0], false)
+	c.expectRecord("key", "--config", c.createWorkstation("new-ward"))
+	c.expectText(c.runFailingCommand(1, "cert", "renew", "ward"), "no certificate that is not revoked")
+}

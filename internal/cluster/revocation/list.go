@@ -19,6 +19,8 @@ const (
 	keyEntryPrefix  = "key/"
 	idEntryPrefix   = "id/"
 	siteEntryPrefix = "site/" // only in stored lists: site/SECONDS/NAME means the same as a Site
+	// clientsEntryPrefix begins clients/SECONDS/NAME, which is a Site that spares the servers.
+	clientsEntryPrefix = "clients/"
 )
 
 // PermanentCutoff follows the time of issuance of every certificate, so it revokes an ID or a site for good.
@@ -30,15 +32,16 @@ var PermanentCutoff = time.Date(9000, time.January, 1, 0, 0, 0, 0, time.UTC)
 // returned is immutable. A nil *List is the empty list, with version 0.
 type List struct {
 	Version uint64 `json:"version"` // at least 1; see computeVersion
-	// Serials holds serial numbers, and the results of NewKeyEntry and NewIDEntry.
+	// Serials holds serial numbers, and the results of NewKeyEntry, NewIDEntry and NewClientsEntry.
 	Serials []string `json:"serials,omitempty"`
 	Sites   []Site   `json:"sites,omitempty"`
 
-	signed      []byte
-	documents   []*List // the signed documents whose union this list is, in the order of signed
-	keyHashes   map[pki.KeyHash]bool
-	cutoffByID  map[string]time.Time
-	siteCutoffs []Site // Sites and the site entries
+	signed        []byte
+	documents     []*List // the signed documents whose union this list is, in the order of signed
+	keyHashes     map[pki.KeyHash]bool
+	cutoffByID    map[string]time.Time
+	siteCutoffs   []Site // Sites and the site entries
+	clientCutoffs []Site
 	// entryVersion is computeVersion(0), or 0 for a list without key and ID entries, whose Version may be a counter.
 	entryVersion uint64
 }
@@ -57,7 +60,23 @@ func NewIDEntry(id string, issuedBefore time.Time) string {
 	return fmt.Sprintf("%s%s/%d", idEntryPrefix, id, issuedBefore.Unix())
 }
 
-// indexEntries decodes the key, ID and site entries.
+// NewClientsEntry returns the entry that revokes every certificate of site
+// that was issued at or before issuedBefore, except those of its servers.
+func NewClientsEntry(site string, issuedBefore time.Time) string {
+	return fmt.Sprintf("%s%d/%s", clientsEntryPrefix, issuedBefore.Unix(), site)
+}
+
+// appendSiteEntry decodes SECONDS/NAME, and ignores other text.
+func appendSiteEntry(sites []Site, text string) []Site {
+	secondsText, site, _ := strings.Cut(text, "/")
+	seconds, err := strconv.ParseInt(secondsText, 10, 64)
+	if err != nil {
+		return sites
+	}
+	return append(sites, Site{Site: site, IssuedBefore: time.Unix(seconds, 0).UTC()})
+}
+
+// indexEntries decodes the entries that are not serial numbers.
 func (r *List) indexEntries() {
 	r.keyHashes, r.cutoffByID = map[pki.KeyHash]bool{}, map[string]time.Time{}
 	r.siteCutoffs = slices.Clone(r.Sites)
@@ -67,10 +86,9 @@ func (r *List) indexEntries() {
 				r.keyHashes[pki.KeyHash(hash)] = true
 			}
 		} else if text, isSiteEntry := strings.CutPrefix(entry, siteEntryPrefix); isSiteEntry {
-			secondsText, site, _ := strings.Cut(text, "/")
-			if seconds, err := strconv.ParseInt(secondsText, 10, 64); err == nil {
-				r.siteCutoffs = append(r.siteCutoffs, Site{Site: site, IssuedBefore: time.Unix(seconds, 0).UTC()})
-			}
+			r.siteCutoffs = appendSiteEntry(r.siteCutoffs, text)
+		} else if text, isClientsEntry := strings.CutPrefix(entry, clientsEntryPrefix); isClientsEntry {
+			r.clientCutoffs = appendSiteEntry(r.clientCutoffs, text)
 		} else if text, isIDEntry := strings.CutPrefix(entry, idEntryPrefix); isIDEntry {
 			id, secondsText, _ := strings.Cut(text, "/")
 			if seconds, err := strconv.ParseInt(secondsText, 10, 64); err == nil && seconds > r.cutoffByID[id].Unix() {
@@ -106,8 +124,10 @@ func (r *List) IsRevoked(identity pki.Identity) bool {
 		return false
 	}
 	cutoff, hasCutoff := r.cutoffByID[identity.ID]
-	return r.hasEntry(identity.Serial) || r.IsKeyRevoked(identity.KeyHash) ||
-		hasCutoff && !identity.IssuedAt().After(cutoff) || r.coversSite(identity.Site, identity.IssuedAt())
+	isRevokedByID := hasCutoff && !identity.IssuedAt().After(cutoff)
+	isCaller := identity.Role == pki.RoleClient || identity.Role == pki.RoleRepair || identity.Role == pki.RoleAdmin
+	isRevokedBySite := coversSite(r.siteCutoffs, identity) || (isCaller && coversSite(r.clientCutoffs, identity))
+	return r.hasEntry(identity.Serial) || r.IsKeyRevoked(identity.KeyHash) || isRevokedByID || isRevokedBySite
 }
 
 // IsKeyRevoked reports whether the list revokes every certificate of the public key.
@@ -124,9 +144,21 @@ func (r *List) GetCutoff(identity pki.Identity) time.Time {
 	if r == nil {
 		return time.Time{}
 	}
-	cutoff := r.cutoffByID[identity.ID]
-	for _, entry := range r.siteCutoffs {
-		if entry.coversSite(identity.Site, cutoff) {
+	return raiseCutoff(r.cutoffByID[identity.ID], r.siteCutoffs, identity.Site)
+}
+
+// GetClientCutoff returns the latest time in the results of NewClientsEntry for site, or the zero time.
+func (r *List) GetClientCutoff(site string) time.Time {
+	if r == nil {
+		return time.Time{}
+	}
+	return raiseCutoff(time.Time{}, r.clientCutoffs, site)
+}
+
+// raiseCutoff returns the latest of cutoff and the times of those entries that name site.
+func raiseCutoff(cutoff time.Time, entries []Site, site string) time.Time {
+	for _, entry := range entries {
+		if entry.coversSite(site, cutoff) {
 			cutoff = entry.IssuedBefore
 		}
 	}
@@ -138,8 +170,8 @@ func (r *List) hasEntry(entry string) bool {
 	return isListed
 }
 
-func (r *List) coversSite(site string, issuedAt time.Time) bool {
-	return slices.ContainsFunc(r.siteCutoffs, func(entry Site) bool { return entry.coversSite(site, issuedAt) })
+func coversSite(entries []Site, identity pki.Identity) bool {
+	return slices.ContainsFunc(entries, func(entry Site) bool { return entry.coversSite(identity.Site, identity.IssuedAt()) })
 }
 
 func (s Site) coversSite(site string, issuedAt time.Time) bool {
