@@ -97,7 +97,7 @@ func openArchive(ctx context.Context, network Network, options Options, health *
 		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
 		tally: newTally(), coverage: newCoverage(stored, clusterMap, now),
 		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
-		fetchDelays: fetchDelays{delays: map[string]fetchDelay{}},
+		fetchDelays: fetchDelays{delays: map[string]fetchDelay{}, openCounts: map[string]int{}},
 	}
 	a.coverage.recordMeasurement(measured, now)
 	a.lateFetches.SetLimit(maxLateFetchCount)

@@ -18,6 +18,9 @@ const (
 	// Members whose delays are equal in multiples of delayResolution share the fetches.
 	delayResolution = 100 * time.Millisecond
 	delayLifetime   = time.Minute
+	// A round repeats one refused request after an eighth of its age, and at least minRepetitionDelay.
+	minRepetitionDelay     = 50 * time.Millisecond
+	repetitionDelayDivisor = 8
 )
 
 type fetchDelay struct {
@@ -25,10 +28,12 @@ type fetchDelay struct {
 	measuredAt time.Time
 }
 
-// fetchDelays has each server's latest delay. A liar can lower its own only by delivering a value.
+// fetchDelays has each server's latest delay, and the number of its open requests.
+// A liar can lower its delay by delivering one value, but not that number without freeing the workers.
 type fetchDelays struct {
-	mutex  sync.Mutex
-	delays map[string]fetchDelay
+	mutex      sync.Mutex
+	delays     map[string]fetchDelay
+	openCounts map[string]int
 }
 
 func (f *fetchDelays) getDelayLocked(serverID string) time.Duration {
@@ -47,32 +52,50 @@ func (f *fetchDelays) recordDelay(serverID string, duration time.Duration, hasDe
 	}
 }
 
-func (f *fetchDelays) sortServers(serverIDs []string) {
+// beginRequest returns the first of the fastest servers among those whose open requests are the lowest multiple of shareSize.
+func (f *fetchDelays) beginRequest(serverIDs []string, shareSize int) string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	slices.SortStableFunc(serverIDs, func(a, b string) int { return cmp.Compare(f.getDelayLocked(a), f.getDelayLocked(b)) })
+	serverID := slices.MinFunc(serverIDs, func(a, b string) int {
+		return cmp.Or(cmp.Compare(f.openCounts[a]/shareSize, f.openCounts[b]/shareSize), cmp.Compare(f.getDelayLocked(a), f.getDelayLocked(b)))
+	})
+	f.openCounts[serverID]++
+	return serverID
+}
+
+func (f *fetchDelays) endRequest(serverID string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.openCounts[serverID]--
 }
 
 type fetchReply struct {
+	serverID  string
 	value     []byte
 	isLacking bool // an active member has said that it does not have the value
 }
 
-// fetchRound asks each member once: the fastest first, and among equal ones those that have reported the version.
+// fetchRound asks each member: the fastest first, and among equal ones those that have reported the version.
+// While a request is open, it repeats those that have ended without a result, as by a refusal of the archive's map.
 type fetchRound struct {
 	archive    *Archive
 	id         versionID
 	versions   []wire.Version // A liar may have reported a wrong ballot.
 	unaskedIDs []string
-	replies    chan fetchReply
-	openCount  int
+	refusedIDs []string // in the order of their replies
+	startedAt  time.Time
+	// shareSize is the number of workers for each member if only the correct ones answer.
+	shareSize int
+	replies   chan fetchReply
+	openCount int
 	// holderAllowance is the number of members that may still lack the value, if a write quorum has it.
 	holderAllowance int
 }
 
 func (a *Archive) newFetchRound(stored confirmation) *fetchRound {
 	clusterMap := a.network.Map()
-	r := &fetchRound{archive: a, id: stored.versionID}
+	r := &fetchRound{archive: a, id: stored.versionID, startedAt: time.Now()}
+	r.shareSize = fetchConcurrency / (clusterMap.GroupSize - clusterMap.Faults)
 	r.holderAllowance = clusterMap.GroupSize - clusterMap.Thresholds().WriteQuorum + clusterMap.Faults
 	for _, index := range clusterMap.GetGroup(clusterMap.GetPartition(stored.record)) {
 		r.unaskedIDs = append(r.unaskedIDs, clusterMap.Servers[index].ID)
@@ -86,7 +109,6 @@ func (a *Archive) newFetchRound(stored confirmation) *fetchRound {
 			r.unaskedIDs = slices.Insert(others, 0, report.serverID)
 		}
 	}
-	a.fetchDelays.sortServers(r.unaskedIDs)
 	r.replies = make(chan fetchReply, len(r.unaskedIDs))
 	return r
 }
@@ -100,12 +122,14 @@ func (r *fetchRound) hasEnded() bool { return len(r.unaskedIDs) == 0 && r.openCo
 func (r *fetchRound) waitForValue(ctx context.Context, isDone func() bool) []byte {
 	for !r.hasEnded() && !isDone() {
 		var serverID string
-		var hedge <-chan time.Time
+		var hedge, repetition <-chan time.Time
 		if len(r.unaskedIDs) > 0 {
-			serverID, r.unaskedIDs = r.unaskedIDs[0], r.unaskedIDs[1:]
-			r.openCount++
-			go func() { r.replies <- r.fetchFrom(ctx, serverID) }()
+			serverID = r.startRequest(ctx, r.unaskedIDs)
+			r.unaskedIDs = slices.DeleteFunc(r.unaskedIDs, func(other string) bool { return other == serverID })
 			hedge = time.After(fetchHedgeDelay)
+		}
+		if len(r.refusedIDs) > 0 && ctx.Err() == nil {
+			repetition = time.After(max(minRepetitionDelay, time.Since(r.startedAt)/repetitionDelayDivisor))
 		}
 		select {
 		case reply := <-r.replies:
@@ -115,12 +139,30 @@ func (r *fetchRound) waitForValue(ctx context.Context, isDone func() bool) []byt
 			}
 			if reply.isLacking {
 				r.holderAllowance--
+			} else {
+				r.refusedIDs = append(r.refusedIDs, reply.serverID)
 			}
+		case <-repetition:
+			r.startRequest(ctx, r.refusedIDs[:1])
+			r.refusedIDs = r.refusedIDs[1:]
 		case <-hedge:
 			r.archive.fetchDelays.recordDelay(serverID, fetchHedgeDelay, false)
 		}
 	}
 	return nil
+}
+
+// startRequest asks one of candidateIDs.
+func (r *fetchRound) startRequest(ctx context.Context, candidateIDs []string) (serverID string) {
+	serverID = r.archive.fetchDelays.beginRequest(candidateIDs, r.shareSize)
+	r.openCount++
+	go func() {
+		reply := r.fetchFrom(ctx, serverID)
+		reply.serverID = serverID
+		r.archive.fetchDelays.endRequest(serverID)
+		r.replies <- reply
+	}()
+	return serverID
 }
 
 func (r *fetchRound) fetchFrom(ctx context.Context, serverID string) (result fetchReply) {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,5 +127,52 @@ func TestRefusedFetchIsRepeatedAlsoAfterARestart(t *testing.T) {
 		if deferred, err := a.database.readKey(encodeVersionKey(deferredFetchTable, versionID{testRecord, version})); deferred != nil || err != nil {
 			t.Errorf("the fetch of %v is still deferred (error %v)", version, err)
 		}
+	}
+}
+
+// s2ops-18. The correct members refuse the archive's map until each has been asked.
+func TestRefusedFetchIsRepeatedWithoutWaitingForASilentMember(t *testing.T) {
+	g := newTestGroup(t)
+	a := g.openArchive()
+	version := g.writeValue(testRecord, 1)
+	var hasRefused [10]atomic.Bool
+	g.answerFetch = func(index int, _ *wire.Request) *wire.Reply {
+		if index == 9 {
+			return nil
+		}
+		if !hasRefused[index].Swap(true) {
+			return &wire.Reply{Status: wire.StatusWrongMap}
+		}
+		return &wire.Reply{Value: g.values[version.Digest]}
+	}
+	a.readJournals(allMembers)
+	a.checkValues(testRecord, version)
+}
+
+// The liars report first, have the lowest measured delay, and hold every request.
+func TestLiarsWithoutAMeasuredDelayHoldOnlyTheirShareOfTheWorkers(t *testing.T) {
+	g := newTestGroup(t)
+	a := g.openArchive()
+	for _, server := range g.clusterMap.Servers[g.clusterMap.Faults:] {
+		a.fetchDelays.recordDelay(server.ID, time.Hour, true)
+	}
+	var heldCount atomic.Int64
+	g.answerFetch = func(index int, request *wire.Request) *wire.Reply {
+		if index < g.clusterMap.Faults {
+			heldCount.Add(1)
+			return nil
+		}
+		return &wire.Reply{Value: g.values[request.Versions[0].Digest]}
+	}
+	stored := confirmation{versionID: versionID{testRecord, g.writeValue(testRecord, 1)}}
+	stored.reports = []report{{serverID: g.clusterMap.Servers[0].ID, JournalEntry: wire.JournalEntry{Version: stored.etag}}}
+	var rounds sync.WaitGroup
+	for range fetchConcurrency {
+		// The liars' requests stay open until the test ends.
+		rounds.Go(func() { a.newFetchRound(stored).waitForValue(t.Context(), func() bool { return false }) })
+	}
+	rounds.Wait()
+	if count := heldCount.Load(); count > fetchConcurrency/2 {
+		t.Errorf("the liars hold %d requests of %d workers, expected at most half as many", count, fetchConcurrency)
 	}
 }
