@@ -6,6 +6,7 @@
 |---|---|
 | The archive does not open | The service tries again every 5 s. |
 | A record of the manifest is invalid and another follows, or table files have no manifest | The archive does not open, because Pebble would delete the files that it does not know. |
+| Its path names another directory, as after a late mount | The archive stops, and changes no file there. |
 | A flush or compaction fails | Pebble's next attempt waits 1 s. Requests are refused once a flush has taken 30 s. |
 | A block is damaged | Its requests fail. The archive goes on, because its other blocks have values that no server has. |
 | Pebble calls `Fatalf`, or a task panics | The archive stops until the agent restarts. `Fatalf` must not return, so its goroutine blocks. |

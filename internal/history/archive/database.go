@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,6 +50,7 @@ type storedState struct {
 // what followed the last flush, including the later checkpoints, so the journals supply it again.
 type database struct {
 	*pebble.DB
+	root      *os.Root // see pinnedDirectory
 	directory string
 	erasures  *erasureState
 	// getGeneration returns the last epoch in which a recovery may have dropped versions of a record.
@@ -68,14 +70,19 @@ func openDatabase(
 	options.Levels[0].BlockSize = 32 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	if err := checkManifest(directory); err != nil {
-		return database{}, storedCoverage{}, err
-	}
-	db, err := pebble.Open(directory, options)
+	pinned, err := openPinnedDirectory(directory, health)
 	if err != nil {
 		return database{}, storedCoverage{}, err
 	}
-	d := database{db, directory, &erasureState{records: map[wire.RecordID]bool{}}, getGeneration}
+	options.FS = pinned
+	var db *pebble.DB
+	if err = checkManifest(directory); err == nil {
+		db, err = pebble.Open(directory, options)
+	}
+	if err != nil {
+		return database{}, storedCoverage{}, errors.Join(err, pinned.root.Close())
+	}
+	d := database{db, pinned.root, directory, &erasureState{records: map[wire.RecordID]bool{}}, getGeneration}
 	state := storedState{FormatVersion: formatVersion, ClusterID: clusterID}
 	encoded, err := d.readKey([]byte{stateTable})
 	if encoded != nil {
@@ -93,9 +100,13 @@ func openDatabase(
 		err = d.loadErasures()
 	}
 	if err != nil {
-		return database{}, storedCoverage{}, errors.Join(err, db.Close())
+		return database{}, storedCoverage{}, errors.Join(err, d.Close())
 	}
 	return d, state.Coverage, nil
+}
+
+func (d database) Close() error {
+	return errors.Join(d.DB.Close(), d.root.Close())
 }
 
 // readKey returns nil for an absent key.

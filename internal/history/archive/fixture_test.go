@@ -135,6 +135,10 @@ func (g *testGroup) openDirectory(directory string) testArchive {
 
 // restartAfterKill returns an archive that has only what a has written to its files.
 func (a testArchive) restartAfterKill() testArchive {
+	return a.group.openDirectory(a.copyDirectory())
+}
+
+func (a testArchive) copyDirectory() string {
 	for {
 		directory := a.group.TempDir()
 		compactionCount := a.database.Metrics().Compact.Count
@@ -144,7 +148,7 @@ func (a testArchive) restartAfterKill() testArchive {
 			continue // A compaction has changed the files.
 		}
 		a.group.check(err)
-		return a.group.openDirectory(directory)
+		return directory
 	}
 }
 
