@@ -52,8 +52,14 @@ func (m editMerger) mergeValue(name string, stored, served, sent jsontext.Value)
 	case kind == '[':
 		return m.mergeArrays(stored, served, sent)
 	}
-	if text := rawjson.DecodeString(sent); name == referenceMember && m.convertReference(text) != text {
-		return rawjson.QuoteString(m.convertReference(text)), true
+	if name == referenceMember && kind == '"' {
+		text := rawjson.DecodeString(sent)
+		switch converted := m.convertReference(text); {
+		case stored.Kind() == kind && converted == rawjson.DecodeString(stored): // it has several served forms
+			return stored, false
+		case converted != text:
+			return rawjson.QuoteString(converted), true
+		}
 	}
 	return replaceReferences(sent, m.convertReference), true
 }

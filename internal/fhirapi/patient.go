@@ -39,7 +39,7 @@ func (l *List) combinePatients(patients []*entry) *entry {
 			continue
 		}
 		isIncluded[content] = true
-		id := fmt.Sprintf("maskstore-patient-%d", len(links)+1)
+		id := selectContainedID(slices.Concat(combined.CollectValues("contained"), contained))
 		contained = append(contained, encodeContainedPatient(id, e.fullURL, getContent(served))...)
 		links = append(links, fmt.Appendf(nil, `{"other":{"reference":"#%s"},"type":"seealso"}`, id))
 	}
@@ -53,6 +53,20 @@ func (l *List) combinePatients(patients []*entry) *entry {
 	e := newEntry(fhir.NewEntry(fullURL, combined.Append(nil)))
 	e.id = l.name.PatientID
 	return e
+}
+
+// selectContainedID returns the first id for encodeContainedPatient that collides with none of contained.
+// A source may export a Patient that this API has served.
+func selectContainedID(contained []jsontext.Value) string {
+	for number := 1; ; number++ {
+		id := fmt.Sprintf("maskstore-patient-%d", number)
+		isTaken := slices.ContainsFunc(contained, func(resource jsontext.Value) bool {
+			return strings.HasPrefix(rawjson.SplitObject(resource).GetString("id")+"-", id+"-")
+		})
+		if !isTaken {
+			return id
+		}
+	}
 }
 
 // rankDeath returns 2 if the Patient has a date of death, 1 if it only reports a death, and otherwise 0.

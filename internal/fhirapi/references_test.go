@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+
+	"pickett.example/maskstore/internal/rawjson"
 )
 
 // 0.6 fhir-1
@@ -91,5 +93,20 @@ func TestUpdateKeepsAReferenceWhoseTargetIsRemovedOrAddedAfterTheRead(t *testing
 		requireError(t, err, nil)
 		requireStrings(t, records[1].Value, "entry.resource.priorPrescription.reference", reference)
 		requireStrings(t, records[1].Value, "entry.resource.note.text", "seen")
+	}
+}
+
+// s2client-12
+func TestRepeatedUpdateSucceedsAfterTheRemovalOfAReferencesTarget(t *testing.T) {
+	order := strings.Replace(formatPrescription("north", "order", "#a"), `"intent"`, `"priorPrescription":{"reference":"MedicationRequest/earlier"},"intent"`, 1)
+	record := newRecord(order, formatPrescription("north", "earlier", "#a"))
+	served, edit := getPrescription(t, record, 0), []string{`"intent"`, `"note":[{"text":"seen"}],"intent"`}
+	first, err := updateResource(t, &record, served, edit...)
+	requireError(t, err, nil)
+	withoutTarget := newRecord(string(rawjson.SplitObject(record.Value).CollectValues("entry")[0]))
+	repeated, err := updateResource(t, &withoutTarget, served, edit...)
+	requireError(t, err, nil)
+	if repeated.Resource.VersionID != first.Resource.VersionID {
+		t.Errorf("the version is %s, expected %s", repeated.Resource.VersionID, first.Resource.VersionID)
 	}
 }
