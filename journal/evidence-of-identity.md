@@ -10,6 +10,8 @@ and took a patient map on trust if the chart had no `Patient` ([0.6 listed-2](bu
 
 If another source is bound to a chart without a person, only equal patient IDs join it without a confirmation.
 
+A description that differs as a twin from any bound member blocks its patient when that difference first appears, whatever else it matches. An undo takes its run's names back from the binding and the chart.
+
 A source may correct its own patient's gender or identifiers, so those never block a known person. They do count when a bound patient's first `Patient` arrives.
 
 | Option | Why not |

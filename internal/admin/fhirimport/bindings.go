@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -280,11 +281,12 @@ func (s *bindingStage) queueRequests(
 		next.Unbind()
 	}
 	request := chartRequest{
-		Operation:    operationDecide,
-		ChartID:      next.ClaimedChartID,
-		Verdict:      verdict{Patient: current.patient, SourceID: next.SourceID, State: next.State},
-		WasConfirmed: patientRow.Verdict == identity.ConfirmedVerdict && next.Equal(base.State),
-		HasEntries:   current.hasEntries(next.ChartID),
+		Operation:     operationDecide,
+		ChartID:       next.ClaimedChartID,
+		Verdict:       verdict{Patient: current.patient, SourceID: next.SourceID, State: next.State},
+		WasConfirmed:  patientRow.Verdict == identity.ConfirmedVerdict && next.Equal(base.State),
+		HasEntries:    current.hasEntries(next.ChartID),
+		RevertsPerson: s.source.IsUndo && current.stored.Person != nil && !reflect.DeepEqual(current.stored.Person, next.Person),
 	}
 	if !base.IsIdentical(current.stored) {
 		request.Verdict.Base = &base

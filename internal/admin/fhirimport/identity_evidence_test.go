@@ -2,6 +2,7 @@ package fhirimport
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
@@ -81,4 +82,80 @@ func TestMappedPatientJoinsNoChartWithoutAPerson(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
 	c.checkConflicts(south)
 	c.CheckLists("latex soy")
+}
+
+func formatNamedTwin(givenNames ...string) string {
+	var names []string
+	for _, given := range givenNames {
+		names = append(names, fmt.Sprintf(`{"family":"Byron","given":["%s"]}`, strings.ReplaceAll(given, " ", `","`)))
+	}
+	return formatTwin(0, `"name":[`+strings.Join(names, ",")+"]")
+}
+
+// s2client-3
+func TestIncompleteDescriptionJoinsNoTwins(t *testing.T) {
+	for _, source := range []string{"south", "east"} {
+		c := newMemoryCluster(t)
+		north := c.newImport("north", formatNamedTwin("Maria Elena"), formatAllergy("a", 0, "latex"))
+		c.checkConflicts(north)
+		c.checkConflicts(c.newImport(source, formatNamedTwin("Maria")).sharePatientIDs())
+		east := c.newImport("east", formatNamedTwin("Maria Luisa"), formatAllergy("b", 0, "soy")).sharePatientIDs()
+		conflicts := c.checkConflicts(east, merge.ReasonIdentity)
+		c.CheckLists("latex")
+
+		c.checkConflicts(east.resolveConflicts(merge.ConfirmIdentity, conflicts...))
+		c.checkConflicts(c.newImport("north", formatNamedTwin("Maria Elena", "Mary Elena")))
+		c.checkConflicts(c.newImport("east", formatNamedTwin("Maria Luisa", "Marie Luisa")).sharePatientIDs())
+		c.CheckLists("latex soy")
+	}
+}
+
+// s2client-8
+func TestUndoneNameAdmitsNoTwin(t *testing.T) {
+	for _, laterNames := range [][]string{{"Ada"}, {"Ada", "Adeline"}} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatNamedTwin("Ada"), formatAllergy("a", 0, "latex")))
+		c.checkConflicts(c.newImport("north", formatNamedTwin("Ada", "Bea")))
+		c.checkConflicts(c.newImport("north", formatNamedTwin(laterNames...)))
+		c.checkUndo("north-2", 0)
+		c.checkConflicts(c.newImport("south", formatNamedTwin("Bea"), formatAllergy("b", 0, "soy")).sharePatientIDs(), merge.ReasonIdentity)
+		c.checkConflicts(c.newImport("east", formatNamedTwin(laterNames[len(laterNames)-1])).sharePatientIDs())
+		c.CheckLists("latex")
+	}
+}
+
+func TestUndoOfTheNameThatHasAdmittedATwinIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatNamedTwin("Ada"), formatAllergy("a", 0, "latex")))
+	c.checkConflicts(c.newImport("north", formatNamedTwin("Ada", "Bea")))
+	c.checkConflicts(c.newImport("south", formatNamedTwin("Bea")).sharePatientIDs())
+	c.checkUndo("north-2", 1)
+}
+
+// s2client-9
+func TestPlaceholderAsTheGivenNameJoinsNoTwins(t *testing.T) {
+	for _, patient := range []string{
+		formatNamedTwin("N/A"), formatNamedTwin("None"), formatNamedTwin("null"), formatTwin(0, `"name":[{"text":"Byron, N/A"}]`),
+	} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", patient))
+		c.checkConflicts(c.newImport("south", patient).sharePatientIDs(), merge.ReasonIdentity)
+	}
+}
+
+// s2client-4
+func TestPatientMayGainANameBesideAPartialOne(t *testing.T) {
+	const girl = `{"family":"Byron","given":["Girl"]}`
+	for _, names := range [][3]string{
+		{girl, `{"family":"Byron","given":["Ada"]}`, `{"family":"Byron","given":["Bea"]}`},
+		{`{"family":"Byron"}`, `{"family":"Byron","given":["Ada"]}`, `{"family":"Byron","given":["Bea"]}`},
+		{`{"text":"Al Smith"}`, `{"text":"Albert Smith"}`, `{"text":"Smith, Alfred"}`},
+	} {
+		formatNames := func(names ...string) string { return formatTwin(0, `"name":[`+strings.Join(names, ",")+"]") }
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatNames(names[0]), formatAllergy("a", 0, "latex")))
+		c.checkConflicts(c.newImport("north", formatNames(names[1], names[0])))
+		c.checkConflicts(c.newImport("south", formatNames(names[2], names[0])).sharePatientIDs(), merge.ReasonIdentity)
+		c.checkConflicts(c.newImport("north", formatNames(names[2], names[0])), merge.ReasonIdentity)
+	}
 }

@@ -197,10 +197,35 @@ func (b *Binding) RevertRuns(isUndone func(runNumber int64) bool, rows []LedgerR
 		isStatedLater := func(row LedgerRow) bool { return row.RunNumber > revision.RunNumber && row.ChartID == b.ChartID }
 		isInUse := revision.Previous.ChartID != b.ChartID && slices.ContainsFunc(rows, isStatedLater)
 		if !isUndone(revision.RunNumber) || isInUse || slices.ContainsFunc(b.Gaps, isSkippedLater) {
-			return
+			break
 		}
 		b.State = revision.Previous
 		b.History = b.History[:len(b.History)-1]
+	}
+	b.removeUndoneNames(isUndone)
+}
+
+// removeUndoneNames takes back the names that an undone run has added to Person, if its Revision must stay.
+func (b *Binding) removeUndoneNames(isUndone func(runNumber int64) bool) {
+	b.History = slices.Clone(b.History)
+	var states []*State // before each revision, and after the last
+	for index := range b.History {
+		states = append(states, &b.History[index].Previous)
+	}
+	states = append(states, &b.State)
+	for index, revision := range b.History {
+		before, after := states[index].Person, states[index+1].Person
+		if !isUndone(revision.RunNumber) || before == nil || after == nil || !before.sharesName(*after) {
+			continue
+		}
+		addedHashes := subtractHashes(after.NameHashes, before.NameHashes)
+		for _, state := range states[index+1:] {
+			if state.Person == nil || !state.Person.sharesName(*before) {
+				break
+			}
+			state.Person = new(*state.Person)
+			state.Person.NameHashes = subtractHashes(state.Person.NameHashes, addedHashes)
+		}
 	}
 }
 

@@ -30,6 +30,10 @@ type Person struct {
 	HasGivenNames    bool     // each of NameHashes is that of a name for which hasGivenName is true
 	Traits           uint8    // the bits of genderTraits and birthTraits that any description has had
 	IdentifierHashes []uint64 // sorted
+
+	// PartialNameHashes are of the names that twins may share, if NameHashes has better ones. They match nothing,
+	// but a person that is known by one of them is no contradiction. Sorted.
+	PartialNameHashes []uint64
 }
 
 // maxNameCount bounds Person.NameHashes.
@@ -72,15 +76,20 @@ func ParsePerson(patient []byte) Person {
 	for _, name := range demographics.Names {
 		bestKind = max(bestKind, classifyName(name))
 	}
-	names := slices.DeleteFunc(demographics.Names, func(name fhir.HumanName) bool {
-		return normalizeName(name) == "" || classifyName(name) != bestKind
+	names := slices.DeleteFunc(demographics.Names, func(name fhir.HumanName) bool { return normalizeName(name) == "" })
+	hasPersonalName := slices.ContainsFunc(names, func(name fhir.HumanName) bool {
+		return classifyName(name) == bestKind && isPersonalName(name)
 	})
-	hasPersonalName := slices.ContainsFunc(names, isPersonalName)
+	var partialHashes []uint64
 	for _, name := range names {
-		if isPersonalName(name) == hasPersonalName {
-			person = person.addEvidence(describeName(name, normalizeName(name)))
+		described := describeName(name, normalizeName(name))
+		if classifyName(name) == bestKind && isPersonalName(name) == hasPersonalName {
+			person = person.addEvidence(described)
+		} else {
+			partialHashes = mergeHashes(partialHashes, described.NameHashes)
 		}
 	}
+	person.PartialNameHashes = subtractHashes(partialHashes, person.NameHashes)
 	return person
 }
 
@@ -173,9 +182,7 @@ func splitWords(text string) []string {
 
 func (p Person) isZero() bool { return len(p.NameHashes) == 0 && p.BirthDateHash == 0 }
 
-func (p Person) sharesName(other Person) bool {
-	return slices.ContainsFunc(p.NameHashes, func(hash uint64) bool { return slices.Contains(other.NameHashes, hash) })
-}
+func (p Person) sharesName(other Person) bool { return haveCommonHash(p.NameHashes, other.NameHashes) }
 
 func (p Person) sharesBirthDate(other Person) bool {
 	return p.BirthDateHash != 0 && p.BirthDateHash == other.BirthDateHash
@@ -196,8 +203,20 @@ func (p Person) differsAsTwin(other Person) bool {
 }
 
 // areDisjoint reports whether a and b both have elements, and none in common.
-func areDisjoint(a, b []uint64) bool {
-	return len(a) > 0 && len(b) > 0 && !slices.ContainsFunc(a, func(hash uint64) bool { return slices.Contains(b, hash) })
+func areDisjoint(a, b []uint64) bool { return len(a) > 0 && len(b) > 0 && !haveCommonHash(a, b) }
+
+func haveCommonHash(a, b []uint64) bool {
+	return slices.ContainsFunc(a, func(hash uint64) bool { return slices.Contains(b, hash) })
+}
+
+// subtractHashes returns the elements of a that b lacks, or nil.
+func subtractHashes(a, b []uint64) (remaining []uint64) {
+	for _, hash := range a {
+		if !slices.Contains(b, hash) {
+			remaining = append(remaining, hash)
+		}
+	}
+	return remaining
 }
 
 // matchesOrEquals is Matches, except that equal evidence suffices however incomplete it is.
@@ -210,7 +229,9 @@ func (p Person) matchesOrEquals(other Person) bool {
 // With incomplete evidence, two persons can neither match nor contradict each other.
 func (p Person) Contradicts(other Person) bool {
 	haveBirthDates := p.BirthDateHash != 0 && other.BirthDateHash != 0
-	return (haveBirthDates && !p.sharesBirthDate(other)) || areDisjoint(p.NameHashes, other.NameHashes) || p.differsAsTwin(other)
+	hasPartialName := haveCommonHash(p.NameHashes, other.PartialNameHashes) || haveCommonHash(p.PartialNameHashes, other.NameHashes)
+	haveOtherNames := areDisjoint(p.NameHashes, other.NameHashes) && !hasPartialName
+	return (haveBirthDates && !p.sharesBirthDate(other)) || haveOtherNames || p.differsAsTwin(other)
 }
 
 // IsUnrelated reports whether p contradicts other, and shares nothing with it.
@@ -221,7 +242,11 @@ func (p Person) IsUnrelated(other Person) bool {
 // addEvidence returns p with the names and the birth date of other, which must not contradict it.
 func (p Person) addEvidence(other Person) Person {
 	hasFullName := func(person Person) bool { return len(person.NameHashes) > 0 && !person.HasOnlyFamilyNames }
-	nameHashes := mergeHashes(p.NameHashes, other.NameHashes)
+	nameHashes, partialHashes := mergeHashes(p.NameHashes, other.NameHashes), mergeHashes(p.PartialNameHashes, other.PartialNameHashes)
+	if betterHashes := subtractHashes(nameHashes, partialHashes); len(betterHashes) > 0 {
+		nameHashes = betterHashes
+	}
+	givenNameHashes := slices.Concat(p.listGivenNameHashes(), other.listGivenNameHashes())
 	return Person{
 		NameHashes:          nameHashes,
 		BirthDateHash:       cmp.Or(p.BirthDateHash, other.BirthDateHash),
@@ -229,9 +254,10 @@ func (p Person) addEvidence(other Person) Person {
 		SecondInitialHashes: mergeHashes(p.SecondInitialHashes, other.SecondInitialHashes),
 		SecondNameHashes:    mergeHashes(p.SecondNameHashes, other.SecondNameHashes),
 		BirthOrder:          cmp.Or(p.BirthOrder, other.BirthOrder),
-		HasGivenNames:       len(nameHashes) > 0 && slices.Equal(nameHashes, mergeHashes(p.listGivenNameHashes(), other.listGivenNameHashes())),
+		HasGivenNames:       len(nameHashes) > 0 && len(subtractHashes(nameHashes, givenNameHashes)) == 0,
 		Traits:              p.Traits | other.Traits,
 		IdentifierHashes:    limitIdentifiers(mergeHashes(p.IdentifierHashes, other.IdentifierHashes)),
+		PartialNameHashes:   subtractHashes(partialHashes, nameHashes),
 	}
 }
 

@@ -58,12 +58,17 @@ func hashIdentifiers(identifiers []fhir.Identifier) (hashes []uint64) {
 
 func limitIdentifiers(hashes []uint64) []uint64 { return hashes[:min(len(hashes), maxIdentifierCount)] }
 
-// hasGivenName reports whether the source has said which part of name is a given name: by the member given, or by
+// splitGivenName returns the words that the source has stated as the given name: by the member given, or by
 // the comma of a text such as "Byron, Ada".
-func hasGivenName(name fhir.HumanName) bool {
+func splitGivenName(name fhir.HumanName) []string {
 	_, afterComma, _ := strings.Cut(name.Text, ",")
+	return splitWords(cmp.Or(name.Given, afterComma))
+}
+
+// hasGivenName reports whether the result of splitGivenName is more than titles.
+func hasGivenName(name fhir.HumanName) bool {
 	ignoredWords := slices.Concat(titleWords, splitWords(name.Affixes))
-	return slices.ContainsFunc(splitWords(cmp.Or(name.Given, afterComma)), func(word string) bool {
+	return slices.ContainsFunc(splitGivenName(name), func(word string) bool {
 		return !slices.Contains(ignoredWords, word)
 	})
 }
@@ -107,5 +112,22 @@ func (c *Chart) joinsUnknownPerson(request Request) bool {
 	return slices.ContainsFunc(c.Members, func(member Member) bool {
 		isMapped := member.Patient != ownID || request.Patient != ownID
 		return !member.IsFormer && member.SameAs == 0 && member.isOfOtherSource(request.Source) && isMapped
+	})
+}
+
+// findsTwin reports whether the patient's description tells it apart from a bound member for the first time. A match
+// with a third description, or with its own earlier one, does not refute that. An operator's confirmation stores the
+// description, so that pair is not judged again. Neither are duplicates, for which the patient map vouches.
+func (c *Chart) findsTwin(request Request) bool {
+	if request.Person == nil || request.SameAs != 0 {
+		return false
+	}
+	var previous Person
+	if c.isBound(request.MemberID) {
+		previous = *cmp.Or(c.findMember(request.MemberID).Person, &previous)
+	}
+	return slices.ContainsFunc(c.Members, func(member Member) bool {
+		isOther := member.MemberID != request.MemberID && !member.IsFormer && member.SameAs == 0 && member.Person != nil
+		return isOther && request.Person.differsAsTwin(*member.Person) && !previous.differsAsTwin(*member.Person)
 	})
 }

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"slices"
+	"strings"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 )
@@ -18,8 +19,12 @@ var familyNameParticles = []string{
 	"ten", "ter", "van", "von",
 }
 
-// isPersonalName reports whether name is more than a family name, apart from its titles, prefixes and suffixes.
+// isPersonalName reports whether name is more than a family name, apart from its titles, prefixes and suffixes,
+// and from a placeholder as its given name.
 func isPersonalName(name fhir.HumanName) bool {
+	if slices.Contains(placeholderNames, strings.Join(splitGivenName(name), "")) {
+		return false
+	}
 	ignoredWords := titleWords
 	if name.Given == "" {
 		ignoredWords = slices.Concat(titleWords, familyNameParticles, splitWords(name.Affixes))

@@ -79,9 +79,10 @@ type describedPerson struct {
 	SecondNameHashes    []uint64
 	BirthOrder          int
 	// Release 0.6.0 lacks the following, and drops them. Their zero values mean that nothing is known.
-	HasGivenNames    bool
-	Traits           uint8
-	IdentifierHashes []uint64
+	HasGivenNames     bool
+	Traits            uint8
+	IdentifierHashes  []uint64
+	PartialNameHashes []uint64
 }
 
 // optionalPerson has at most one element. Unlike a pointer, it tells a zero value from none in every gob stream.
