@@ -14,6 +14,7 @@ Missing evidence gives an incomplete mark, never an empty list or a mixed chart.
    - After a recovery, a survivor that has changed since the backup, if the `Patient` and the chart's shard are lost, and a survivor that has lost its imported entries.
      One witness that the patient has stayed spares them: the binding, the source's state without an unbind, confirmation or undo, or a list that keeps an imported entry.
    - In a backup that overlapped a source's import, a list that this source has emptied, if it wrote that list or the `Patient` within a day of the export.
+   After a recovery, restore also skips a list that a departure has emptied, if the surviving `Patient` has an entry of that source again. It gets the restore's own mark, because the ledger may have lost the return.
 3. A list that only imports have written gets its sources' marks. The `restored` conflict makes their imports visit it, and they decide. Any other list gets the mark of the invalid source name `\xferestore`, which only a restore of that list or `restore --keep-stored` removes.
 
 No record then reads as absent, so such a restore ends the suspension. It still exits with 1.

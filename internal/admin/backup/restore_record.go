@@ -80,7 +80,8 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		difference := Difference{Key: record.Key, Reason: "undecryptable", IsReplaced: overwrite}
 		result, err = comparison{Difference: difference, needsWrite: overwrite}, nil
 	}
-	if err == nil && result.IsReplaced {
+	dropsMarks := result.isOlderCopy && current.IsIncomplete() // also if the values are equal
+	if err == nil && (result.IsReplaced || dropsMarks) {
 		var isReassigned bool
 		if isReassigned, err = r.guard.IsReassigned(ctx, record.Key); isReassigned {
 			return r.skipRecord(ctx, current, record, result.isOutdated)

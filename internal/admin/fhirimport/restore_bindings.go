@@ -92,6 +92,9 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error
 	if _, isVacated := s.vacatedCharts.Load(chartID); isVacated && chart.IsPatientKey(key) {
 		return true, nil
 	}
+	if s.precedesReturn(key) {
+		return true, nil
+	}
 	shard := plan.GetShard(chartID)
 	cache := &s.reassigned[shard]
 	cache.mutex.Lock()

@@ -134,3 +134,25 @@ func TestOverwriteKeepsTheListTypesOfAPatient(t *testing.T) {
 		t.Errorf("ListTypes = %x, expected AllergyIntolerance", types)
 	}
 }
+
+// s2client-17
+func TestRestoreAfterLostDisksMarksAVacatedListWhosePatientHasReturned(t *testing.T) {
+	t.Parallel()
+	for _, lostKeys := range [][]string{{formatKey(0)}, {formatKey(0), formatNorthShardKey(), formatSourceKey("north")}} {
+		c := newNamedChartOfA(t)
+		requireNoError(t, c.unbindUnderLock())
+		saved := c.beginBackup().Finish()
+		c.checkUndo("north-2", 0)
+		c.loseRecords(lostKeys...)
+		for range 2 {
+			c.restoreUnlessOtherPerson(saved)
+			c.checkIncompleteMark(formatKey(0), true)
+		}
+		c.checkError(c.newImport("north", formatAllergy("b", 1, "soy")), nil)
+		c.checkIncompleteMark(formatKey(0), true)
+		c.checkError(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")).markComplete(), nil)
+		c.restoreBackups(backup.RestoreOptions{KeepsStored: true, Prefixes: []string{"Patient/0/"}}, saved)
+		c.checkIncompleteMark(formatKey(0), false)
+		c.CheckLists("latex")
+	}
+}

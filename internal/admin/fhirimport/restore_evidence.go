@@ -32,6 +32,10 @@ type chartEvidence struct {
 	emptiedLists []emptiedList
 	// hasRecentPatient means that such a source may have written the backup's Patient during the export.
 	hasRecentPatient bool
+	// vacatedLists has the provenance of the backup's lists that a departure has left without entries, by key.
+	vacatedLists map[string]provenance.Provenance
+	// joinedSources have an entry in the surviving Patient record, but none in the backup's.
+	joinedSources []string
 }
 
 type emptiedList struct {
@@ -67,10 +71,39 @@ func (s *ledgerGuard) confirmBinding(chartID string) {
 	s.updateEvidence(chartID, func(evidence *chartEvidence) { evidence.hasSameBinding = true })
 }
 
-// addSavedList notes the type of a list of the backup.
-func (s *ledgerGuard) addSavedList(key string) {
-	s.updateEvidence(chart.ParsePatientID(key), func(evidence *chartEvidence) {
-		evidence.savedTypes = chart.AddListType(evidence.savedTypes, path.Base(key))
+// addSavedList notes the type of a list of the backup, and whether a departure has emptied it.
+func (s *ledgerGuard) addSavedList(list envelope.Plaintext) {
+	isVacated := getListDepartureTime(list) != 0 && isEmptyList(list)
+	s.updateEvidence(chart.ParsePatientID(list.Key), func(evidence *chartEvidence) {
+		evidence.savedTypes = chart.AddListType(evidence.savedTypes, path.Base(list.Key))
+		if !isVacated {
+			return
+		}
+		if evidence.vacatedLists == nil {
+			evidence.vacatedLists = map[string]provenance.Provenance{}
+		}
+		evidence.vacatedLists[list.Key] = provenance.Decode(list)
+	})
+}
+
+// addJoinedSources compares the backup's Patient record with a survivor that is at least as new.
+func (s *ledgerGuard) addJoinedSources(saved, current envelope.Plaintext) {
+	savedMarks := newSourceMarks(saved.Value)
+	for _, entry := range cmp.Or(fhir.ParseBundle(current.Value), fhir.NewBundle()).Entries {
+		if entry.HasSource() && !savedMarks.IsIncomplete(entry.GetSourceName()) {
+			s.updateEvidence(chart.ParsePatientID(saved.Key), func(evidence *chartEvidence) {
+				evidence.joinedSources = append(evidence.joinedSources, entry.GetSourceName())
+			})
+		}
+	}
+}
+
+// precedesReturn reports whether a source has emptied the backup's list with key by a departure, and has a patient in
+// the chart again. The surviving Patient record would make that list an answer.
+func (s *ledgerGuard) precedesReturn(key string) bool {
+	evidence := s.getEvidence(chart.ParsePatientID(key))
+	return !s.Overwrite && slices.ContainsFunc(evidence.joinedSources, func(source string) bool {
+		return evidence.vacatedLists[key].GetMark(source) != 0
 	})
 }
 
@@ -124,6 +157,9 @@ func (s *ledgerGuard) PrepareSkip(ctx context.Context, saved, current envelope.P
 		return marks, false, nil // This cluster has never had the record.
 	}
 	marks = newMarks(saved)
+	if s.precedesReturn(saved.Key) { // The source's ledger may lack the return too, so its import cannot decide.
+		marks.SetIncomplete(provenance.RestoreOwner, true)
+	}
 	marks.AddIncompleteMarks(newMarks(current))
 	marks.AddIncompleteMarks(provenance.Decode(saved))
 	_, err = s.PrepareWrite(ctx, bulk.RestoredWrite{Record: saved, IsReplaced: true, IsOutdated: true})

@@ -87,7 +87,7 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 				s.vacatedCharts.Store(chart.ParsePatientID(record.Key), true)
 			}
 			if s.FollowsRecovery && isList {
-				s.addSavedList(record.Key)
+				s.addSavedList(record.Plaintext)
 			}
 			namesPersons := isShard || chart.IsPatientKey(record.Key)
 			showsChange := s.FollowsRecovery && (isList || isLedgerShardKey(record.Key))
@@ -145,6 +145,8 @@ func (s *ledgerGuard) comparePersons(ctx context.Context, saved bulk.Record) err
 		return s.compareLists(ctx, saved.Plaintext, current.Plaintext)
 	case identity.ParsePatientRecord(saved.Value).Contradicts(identity.ParsePatientRecord(current.Value)):
 		s.addContradictedChart(chart.ParsePatientID(saved.Key))
+	default:
+		s.addJoinedSources(saved.Plaintext, current.Plaintext)
 	}
 	return nil
 }
