@@ -16,4 +16,4 @@ The three types that the FHIR API writes are marked beside every other bound cha
 
 **Cost.** Each command of the source reads 70 keys of each linked chart while the conflict is open. Until an operator resolves it, those three lists fail even if the source has moved every resource to the survivor.
 
-**Limit.** If another source or a record interface gives a linked chart its first entry of any other type, the other charts get that mark with the source's next command.
+**Limit.** If another source or a record interface gives a linked chart its first entry of any other type, the other charts get that mark with the source's next command ([merged-charts](bugs/linked-chart-is-marked-late.md)).

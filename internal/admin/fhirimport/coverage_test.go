@@ -157,3 +157,20 @@ func TestNewTypeNeedsEarlierExportsOfAllTypes(t *testing.T) {
 		c.checkRequests(0, "r warfarin")
 	}
 }
+
+// s2client-5, s2client-16
+func TestExportAfterAnInterruptedOneIsRefused(t *testing.T) {
+	for _, remedy := range []string{"repetition", "complete export"} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1))
+		killed, next := c.newIncrement(1, 2, formatAllergy("b", 1, "egg")), c.newIncrement(2, 3, formatAllergy("c", 0, "soy"))
+		c.killBeforeWrite(killed, getLedgerKey(formatKey(1)))
+		c.checkRefusal(next, "run north-2 was interrupted")
+		if remedy == "complete export" {
+			killed = c.setDay(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "egg")), 2).markComplete()
+		}
+		c.checkConflicts(killed)
+		c.checkConflicts(next)
+		c.CheckLists("latex soy", "egg")
+	}
+}

@@ -103,6 +103,7 @@ func (s *sourceState) ConvertToStored() any {
 		UntimedBefore:      s.UntimedBefore,
 		Coverage:           encodeCoverage(s.Coverage),
 		HasCheckedBindings: s.HasCheckedBindings,
+		FirstVersionedRun:  s.FirstVersionedRun,
 	}
 }
 
@@ -137,6 +138,7 @@ func decodeSource(stored ledger.Source) sourceState {
 		UntimedBefore:      stored.UntimedBefore,
 		Coverage:           decodeCoverage(stored.Coverage),
 		HasCheckedBindings: stored.HasCheckedBindings,
+		FirstVersionedRun:  stored.FirstVersionedRun,
 	}
 }
 
@@ -176,39 +178,41 @@ func decodeCoverage(stored map[string][]ledger.Period) coverage {
 
 func encodeRun(value run) ledger.Run {
 	return ledger.Run{
-		Number:          value.Number,
-		Export:          encodeExport(value.Export),
-		CompleteTypes:   value.CompleteTypes,
-		ResolutionHash:  value.ResolutionHash,
-		BaseURL:         value.BaseURL,
-		PreviousBaseURL: value.PreviousBaseURL,
-		DependsOnOrder:  value.DependsOnOrder,
-		ResolvesOrder:   value.ResolvesOrder,
-		Finished:        ledger.ConvertSlice(value.Finished, encodeProblem),
-		AwaitsUndo:      value.AwaitsUndo,
-		FollowsLostRun:  value.FollowsLostRun,
-		ChangesBindings: value.ChangesBindings,
-		UndoneAfter:     value.UndoneAfter,
-		Coverage:        encodeCoverage(value.Coverage),
+		Number:           value.Number,
+		Export:           encodeExport(value.Export),
+		CompleteTypes:    value.CompleteTypes,
+		ResolutionHash:   value.ResolutionHash,
+		BaseURL:          value.BaseURL,
+		PreviousBaseURL:  value.PreviousBaseURL,
+		DependsOnOrder:   value.DependsOnOrder,
+		ResolvesOrder:    value.ResolvesOrder,
+		Finished:         ledger.ConvertSlice(value.Finished, encodeProblem),
+		AwaitsUndo:       value.AwaitsUndo,
+		FollowsLostRun:   value.FollowsLostRun,
+		ChangesBindings:  value.ChangesBindings,
+		UndoneAfter:      value.UndoneAfter,
+		FirstUndoneAfter: value.FirstUndoneAfter,
+		Coverage:         encodeCoverage(value.Coverage),
 	}
 }
 
 func decodeRun(stored ledger.Run) run {
 	return run{
-		Number:          stored.Number,
-		Export:          decodeExport(stored.Export),
-		CompleteTypes:   stored.CompleteTypes,
-		ResolutionHash:  stored.ResolutionHash,
-		BaseURL:         stored.BaseURL,
-		PreviousBaseURL: stored.PreviousBaseURL,
-		DependsOnOrder:  stored.DependsOnOrder,
-		ResolvesOrder:   stored.ResolvesOrder,
-		Finished:        ledger.ConvertSlice(stored.Finished, decodeProblem),
-		AwaitsUndo:      stored.AwaitsUndo,
-		FollowsLostRun:  stored.FollowsLostRun,
-		ChangesBindings: stored.ChangesBindings,
-		UndoneAfter:     stored.UndoneAfter,
-		Coverage:        decodeCoverage(stored.Coverage),
+		Number:           stored.Number,
+		Export:           decodeExport(stored.Export),
+		CompleteTypes:    stored.CompleteTypes,
+		ResolutionHash:   stored.ResolutionHash,
+		BaseURL:          stored.BaseURL,
+		PreviousBaseURL:  stored.PreviousBaseURL,
+		DependsOnOrder:   stored.DependsOnOrder,
+		ResolvesOrder:    stored.ResolvesOrder,
+		Finished:         ledger.ConvertSlice(stored.Finished, decodeProblem),
+		AwaitsUndo:       stored.AwaitsUndo,
+		FollowsLostRun:   stored.FollowsLostRun,
+		ChangesBindings:  stored.ChangesBindings,
+		UndoneAfter:      stored.UndoneAfter,
+		FirstUndoneAfter: stored.FirstUndoneAfter,
+		Coverage:         decodeCoverage(stored.Coverage),
 	}
 }
 

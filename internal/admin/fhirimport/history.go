@@ -43,6 +43,9 @@ type sourceState struct {
 	// HasCheckedBindings means that the bindings are known to agree with the ledger and with the charts. It is false
 	// in a state from before bindings, after a restore, and from the first write of a command until its last.
 	HasCheckedBindings bool
+	// FirstVersionedRun is the number of the first run since the last one of release 0.6.0 or earlier, or 0 before it.
+	// Those releases removed the version from a reference to a Medication.
+	FirstVersionedRun int64
 }
 
 type pastExport struct {
@@ -73,6 +76,8 @@ type run struct {
 	// different charts or persons, so none of them can be undone across it.
 	ChangesBindings bool
 	UndoneAfter     int64 // the source's LastRunNumber at the undo, or 0
+	// FirstUndoneAfter is the UndoneAfter of the first undo that finished, once that was repeated, or 0.
+	FirstUndoneAfter int64
 }
 
 func (r run) isUndone() bool { return r.UndoneAfter != 0 }
@@ -224,11 +229,12 @@ func (s *sourceState) findFinishedUndo(source string, number int64) *EarlierUndo
 	isInterrupted := func(problem sourceProblem) bool {
 		return problem.Kind == problemInterruptedUndo && problem.RunNumber == number
 	}
-	if !s.isUndone(number) || slices.ContainsFunc(s.Problems, isInterrupted) {
+	undone := s.findRun(number)
+	if !s.isUndone(number) || (undone.FirstUndoneAfter == 0 && slices.ContainsFunc(s.Problems, isInterrupted)) {
 		return nil
 	}
 	for _, later := range slices.Backward(s.Runs) {
-		if later.Number > s.findRun(number).UndoneAfter && !later.isUndone() {
+		if later.Number > cmp.Or(undone.FirstUndoneAfter, undone.UndoneAfter) && !later.isUndone() {
 			return &EarlierUndo{LaterRunID: formatRunID(source, later.Number)}
 		}
 	}
@@ -270,6 +276,9 @@ func (s *sourceState) markUndone(source string, number int64) error {
 				formatRunID(source, later.Number), formatRunID(source, number))
 		}
 		isRepeated = isRepeated || later.Export.Sequence == undone.Export.Sequence
+	}
+	if undone.FirstUndoneAfter == 0 && s.findFinishedUndo(source, number) != nil {
+		undone.FirstUndoneAfter = undone.UndoneAfter
 	}
 	undone.UndoneAfter = s.LastRunNumber
 	s.PastExports = slices.DeleteFunc(s.PastExports, func(past pastExport) bool {

@@ -213,6 +213,7 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 	}
 	r.source.ListWithheldVersions = r.listWithheldVersions
+	r.source.UnfinishedRun = r.findLastUnfinishedImport(*next)
 	r.source.ConfirmsLedger = r.keepsStored(sourceProblem{Kind: problemRestoredLedger})
 	r.hasRestoredLists = slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
 	err = r.bindings.planBindings(ctx, func(key string, ledger merge.Ledger) error {
@@ -271,6 +272,8 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 	err := r.updateSource(ctx, func(state *sourceState) error {
 		state.deriveCoverage(r.result.EntryCounts)
 		r.source.RunNumber = state.addRun(next, r.plan.Export, r.lastLoggedRun+1)
+		state.FirstVersionedRun = cmp.Or(state.FirstVersionedRun, r.source.RunNumber)
+		r.source.FirstVersionedRun = state.FirstVersionedRun
 		state.HasCheckedBindings = false
 		state.addCoverage(r.source.RunNumber, covered)
 		state.addProblem(sourceProblem{

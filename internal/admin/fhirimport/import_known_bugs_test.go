@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -124,5 +125,43 @@ func TestKnownBugListingOmitsAnEarlierListOfATypeOutsideR4(t *testing.T) {
 		if listing, err := c.Client.ListChart(t.Context(), "0"); err == nil && len(listing.Records) < 2 {
 			t.Errorf("the listing lacks %s, expected that record or an error", key)
 		}
+	})
+}
+
+// unseen-medication: the client has read the list before north-2. One that has read it afterwards sends the same patch.
+func TestKnownBugPatchThatTestsOnlyTheDoseMeetsAnotherMedication(t *testing.T) {
+	knownbug.ExpectFailure(t, "unseen-medication", `the orders are \["4 of 10mg"\]`, func(t *testing.T) {
+		c := newClusterWithOrder(t, "5", "1mg")
+		c.checkConflicts(c.newImport("north", formatMedication("m", "10mg")))
+		patch, err := jsonpatch.Parse([]byte(`[{"op":"test","path":"/entry/0/resource/code","value":"5"},` +
+			`{"op":"replace","path":"/entry/0/resource/code","value":"4"}]`))
+		requireNoError(t, err)
+		document, _ := jsonpatch.NewDocument(c.Memory.Records[requestKey].Value, 1<<20)
+		if document.Apply(patch) == 0 {
+			c.Memory.EditValue(requestKey, false, func([]byte) []byte { return document.Encode() })
+			c.checkOrders(false, "4 of 1mg")
+		}
+	})
+}
+
+// unseen-medication: release 0.6.0 left this list and ledger if a client set the dose before north-2, or after it.
+func TestKnownBugPairThatAnEarlierReleaseHasSeparatedIsNotFound(t *testing.T) {
+	knownbug.ExpectFailure(t, "unseen-medication", `conflicts = \[\], error <nil>`, func(t *testing.T) {
+		c := newClusterWithOrder(t, "5", "1mg")
+		c.checkConflicts(c.newImport("north", formatMedication("m", "10mg")))
+		c.editRequestList(0, "4")
+		c.dropFirstVersionedRun()
+		c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatDosedRequest("r", "5", "m")), bothChanged)
+	})
+}
+
+// merged-charts
+func TestKnownBugOtherSourcesFirstEntryMarksNoLinkedChart(t *testing.T) {
+	knownbug.ExpectFailure(t, "merged-charts", `Patient/0/Goal`, func(t *testing.T) {
+		c := newSplitCharts(t)
+		c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
+		const goal = `{"resourceType":"Goal","id":"g","description":{"text":"walk"},"subject":{"reference":"Patient/1"}}`
+		c.checkConflicts(c.newImport("south", formatPatient(1, "A", 1940), goal).sharePatientIDs())
+		c.checkMark(formatListKey(0, "Goal"), true)
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/fhirapi"
 	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/rawjson"
@@ -19,11 +20,15 @@ import (
 
 const redactedMeta = `"meta":{"security":[{"code":"REDACTED"}]}`
 
+// ingredientIDs has the ingredient of each Medication that has one.
+var ingredientIDs = map[string]string{"c": "b"}
+
 // drugStatement is one run's statement about a prescription or a Medication.
 type drugStatement struct {
 	runID        string
 	label        string // empty after a deletion
 	medicationID string // the target of a prescription, or the ingredient of a Medication
+	version      string // that a Medication states or that a prescription references; a Medication's label, or empty
 }
 
 // drugSource has the statements of each resource that no undo has reverted, oldest first.
@@ -57,13 +62,25 @@ type drugModel struct {
 	sources    []*drugSource
 	seenDrugs  map[string][]string // by the label of a dose
 	labelCount int
+	// hasIrregularExports adds versioned references, undated exports, and killed imports that nobody repeats.
+	hasIrregularExports bool
 }
 
 // s1fhir-1, s1fhir-3, s1fhir-4, s1fhir-9
 func TestEachDoseIsServedWithAMedicationThatItsAuthorSaw(t *testing.T) {
 	t.Parallel()
+	runDrugModel(t, false)
+}
+
+// s2client-2, s2client-5, s2client-7, s2client-14
+func TestEachDoseKeepsItsMedicationDespiteIrregularExports(t *testing.T) {
+	t.Parallel()
+	runDrugModel(t, true)
+}
+
+func runDrugModel(t *testing.T, hasIrregularExports bool) {
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {
-		m := &drugModel{testCluster: c, random: random, seenDrugs: map[string][]string{}}
+		m := &drugModel{testCluster: c, random: random, seenDrugs: map[string][]string{}, hasIrregularExports: hasIrregularExports}
 		for _, name := range []string{"north", "south"} {
 			source := &drugSource{name: name, statements: map[fhir.Name][]drugStatement{}}
 			m.sources = append(m.sources, source)
@@ -72,6 +89,9 @@ func TestEachDoseIsServedWithAMedicationThatItsAuthorSaw(t *testing.T) {
 		steps := []func(){
 			m.importChanges, m.importChanges, m.importChanges, m.undoRun, m.resolveConflicts, m.resolveConflicts,
 			m.updateDose, m.patchLabel, m.patchInOrder,
+		}
+		if hasIrregularExports {
+			steps = append(steps, m.importChanges, m.importChanges, m.undoRun, m.undoRun)
 		}
 		for range 16 {
 			steps[random.IntN(len(steps))]()
@@ -89,6 +109,11 @@ func (m *drugModel) newLabel() string {
 	return "n" + strconv.Itoa(m.labelCount)
 }
 
+// drawIrregularity is true once in count calls, and only with hasIrregularExports.
+func (m *drugModel) drawIrregularity(count int) bool {
+	return m.hasIrregularExports && m.random.IntN(count) == 0
+}
+
 func (m *drugModel) drawSource() *drugSource { return m.sources[m.random.IntN(4)/3] }
 
 func formatLabeledOrder(id, label, reference string) string {
@@ -103,6 +128,8 @@ func formatLabeledMedication(id string, statement drugStatement, isRedacted bool
 	}
 	if isRedacted {
 		members += `,` + redactedMeta
+	} else if statement.version != "" {
+		members += `,"meta":{"versionId":"` + statement.version + `"}`
 	}
 	return fmt.Sprintf(`{"resourceType":"Medication","id":%q,"language":%q,"code":{"text":"drug"}%s}`, id, statement.label, members)
 }
@@ -119,9 +146,12 @@ func (m *drugModel) importResources(source *drugSource, isFirst bool) {
 		}
 		statement, id := source.getStatement(name), fhir.Reference{Name: name}.GetID()
 		if statement.label == "" || m.random.IntN(4) > 0 {
-			statement = drugStatement{label: m.newLabel(), medicationID: map[string]string{"c": "b"}[id]}
+			statement = drugStatement{label: m.newLabel(), medicationID: ingredientIDs[id]}
 			if !name.IsMedication() {
 				statement.medicationID = []string{"a", "a", "b", "c"}[m.random.IntN(4)]
+			}
+			if m.hasIrregularExports {
+				m.addVersion(source, name, &statement)
 			}
 		}
 		switch {
@@ -131,7 +161,8 @@ func (m *drugModel) importResources(source *drugSource, isFirst bool) {
 		case name.IsMedication():
 			lines = append(lines, formatLabeledMedication(id, statement, !isFirst && m.random.IntN(5) == 0))
 		default:
-			lines = append(lines, formatLabeledOrder(id, statement.label, "Medication/"+statement.medicationID))
+			reference := strings.TrimSuffix("Medication/"+statement.medicationID+"/_history/"+statement.version, "/_history/")
+			lines = append(lines, formatLabeledOrder(id, statement.label, reference))
 		}
 		stated[name] = statement
 	}
@@ -143,12 +174,44 @@ func (m *drugModel) importResources(source *drugSource, isFirst bool) {
 		next.input.DeletedPaths = m.writeLines(deletions...)
 	}
 	m.t.Logf("%s imports %v, of which %d are redacted", source.name, stated, strings.Count(strings.Join(lines, ""), redactedMeta))
-	runID := m.runCommand(source, next)
+	if !isFirst && m.drawIrregularity(5) {
+		m.t.Log("the export is undated")
+		next = next.omitExportTime()
+	}
+	var runID string
+	if !isFirst && m.drawIrregularity(8) {
+		if runID = m.abandonImport(source, next); runID == "" {
+			return // the source's state has no trace of the export
+		}
+	} else {
+		runID = m.runCommand(source, next)
+	}
 	for name, statement := range stated {
 		statement.runID = runID
 		source.statements[name] = append(source.statements[name], statement)
 	}
-	m.recordSourceDrugs(source)
+	m.recordSourceDrugs(source, false)
+}
+
+// addVersion makes a Medication state its version, and some prescriptions reference the last exported one.
+func (m *drugModel) addVersion(source *drugSource, name fhir.Name, statement *drugStatement) {
+	if name.IsMedication() {
+		statement.version = statement.label
+	} else if m.drawIrregularity(3) {
+		statement.version = source.getStatement(fhir.Name("Medication/" + statement.medicationID)).label
+	}
+}
+
+// abandonImport kills an import before it writes the list's ledger, and does not repeat it.
+func (m *drugModel) abandonImport(source *drugSource, next testImport) (runID string) {
+	m.runBeforeWrite(formatShardKey(source.name, plan.GetShard(requestKey)), func(func() error) error { return errKilled })
+	result, _, err := m.runImport(m.t.Context(), next)
+	m.Memory.InterceptWrite = nil
+	m.t.Logf("run %s returns %v", result.RunID, err)
+	if !errors.Is(err, errKilled) {
+		requireNoError(m.t, err)
+	}
+	return source.addRun(result.RunID)
 }
 
 // runCommand kills some runs before they write the list, and repeats them.
@@ -166,16 +229,26 @@ func (m *drugModel) runCommand(source *drugSource, next testImport) (runID strin
 	for _, conflict := range conflicts {
 		m.t.Logf("run %s leaves %s of %s in %s", result.RunID, conflict.Reason, conflict.Resource, conflict.Key)
 	}
-	if result.RunID != "" && !slices.Contains(source.runIDs, result.RunID) {
-		source.runIDs = append(source.runIDs, result.RunID)
-	}
-	return result.RunID
+	return source.addRun(result.RunID)
 }
 
-// recordSourceDrugs makes the source an author of each of its doses with its current Medication.
-func (m *drugModel) recordSourceDrugs(source *drugSource) {
+// addRun returns runID, which may be empty or known.
+func (s *drugSource) addRun(runID string) string {
+	if runID != "" && !slices.Contains(s.runIDs, runID) {
+		s.runIDs = append(s.runIDs, runID)
+	}
+	return runID
+}
+
+// recordSourceDrugs makes the source an author of each of its doses with its current Medication, or with the
+// version that it references. isApproved means that an operator has asked for the current one.
+func (m *drugModel) recordSourceDrugs(source *drugSource, isApproved bool) {
 	for name := range source.statements {
-		if order := source.getStatement(name); !name.IsMedication() {
+		switch order := source.getStatement(name); {
+		case name.IsMedication():
+		case order.version != "" && !isApproved:
+			m.seenDrugs[order.label] = append(m.seenDrugs[order.label], "/"+order.version)
+		default:
 			m.seenDrugs[order.label] = append(m.seenDrugs[order.label], source.formatDrug(order.medicationID))
 		}
 	}
@@ -208,14 +281,33 @@ func (m *drugModel) resolveConflicts() {
 	}
 	next.Resolutions = map[merge.Conflict]merge.Resolution{}
 	for _, conflict := range conflicts {
+		if m.drawIrregularity(3) {
+			continue
+		}
 		resolution := []merge.Resolution{merge.KeepStored, merge.TakeSource}[m.random.IntN(2)]
 		m.t.Logf("%s resolves %s in %s with %d", source.name, conflict.Resource, conflict.Key, resolution)
 		next.Resolutions[conflict.WithoutDetail()] = resolution
 		if resolution == merge.TakeSource {
-			m.recordSourceDrugs(source) // the operator asks for the source's state, which an undo may have made
+			m.recordSourceDrugs(source, true) // the operator asks for the source's state, which an undo may have made
 		}
 	}
-	m.runCommand(source, next)
+	runID := m.runCommand(source, next)
+	for conflict := range next.Resolutions {
+		if conflict.Reason == merge.ReasonUnknownOrder && fhir.Name(conflict.Resource).IsMedication() {
+			m.recordDecidedMedication(source, conflict, runID)
+		}
+	}
+}
+
+// recordDecidedMedication makes the version of a Medication that an operator has declared the newest the source's.
+func (m *drugModel) recordDecidedMedication(source *drugSource, conflict merge.Conflict, runID string) {
+	name, statement := fhir.Name(conflict.Resource), drugStatement{runID: runID}
+	for _, resource := range rawjson.SplitObject(m.Memory.Records[conflict.Key].Value).CollectValues("entry.resource") {
+		statement.label = rawjson.SplitObject(resource).GetString("language")
+		statement.version, statement.medicationID = statement.label, ingredientIDs[fhir.Reference{Name: name}.GetID()]
+	}
+	source.statements[name] = append(source.statements[name], statement)
+	m.recordSourceDrugs(source, false)
 }
 
 // readDrugs returns the served drug of each dose, in the form of formatDrug.

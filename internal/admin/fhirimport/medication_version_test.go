@@ -369,13 +369,13 @@ func TestUndoGivesAnEditedDoseNoIngredientOfALaterRun(t *testing.T) {
 	c.checkOrders(false, "4 of compound of 1mg")
 }
 
-func TestLateMedicationReachesAnEditedDoseOnlyWhileTheSourceHasItsPrescription(t *testing.T) {
-	for dose, expected := range map[string]string{"5": "4 of 1mg", "2": "4 of unknown"} {
+func TestLateMedicationReachesNoEditedDose(t *testing.T) {
+	for _, dose := range []string{"5", "2"} {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newImport("north", formatDosedRequest("r", "5", "m")), missingMedication)
 		c.editRequestList(0, "4")
 		c.checkError(c.newImport("north", formatMedication("m", "1mg"), formatDosedRequest("r", dose, "m")), nil)
-		c.checkOrders(dose == "2", expected)
+		c.checkOrders(true, "4 of unknown")
 	}
 }
 

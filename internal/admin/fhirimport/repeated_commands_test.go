@@ -26,7 +26,9 @@ func TestRepeatedUndoNamesTheRunThatFollowedIt(t *testing.T) {
 	checkEarlierUndo("north-2", &EarlierUndo{})
 	_, err = c.unbindPatientOfNorth("0")
 	requireNoError(t, err)
-	checkEarlierUndo("north-2", &EarlierUndo{LaterRunID: "north-3"})
+	for range 2 { // s2client-18
+		checkEarlierUndo("north-2", &EarlierUndo{LaterRunID: "north-3"})
+	}
 	checkEarlierUndo("north-3", nil)
 	c.CheckLists("penicillin")
 }
@@ -50,4 +52,20 @@ func TestUnbindSucceedsOnceARestoredLedgerIsKept(t *testing.T) {
 	requireNoError(t, err)
 	target.CheckLists("")
 	target.checkSourceReasons("north")
+}
+
+// s2client-11: the step of "Repeat the imports since a backup" for a refusal, in a cluster that has kept import's records.
+func TestCompleteExportReplacesARefusedRepetition(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "penicillin")), 1))
+	c.checkConflicts(c.newIncrement(1, 2, formatAllergy("a", 0, "wrong")))
+	saved := c.beginBackup().Finish()
+	later := c.newIncrement(2, 3, formatAllergy("b", 1, "latex"))
+	c.checkConflicts(later)
+	c.checkUndo("north-2", 0)
+	c.restoreBackups(backup.RestoreOptions{Overwrite: true, Prefixes: []string{"Patient/0/"}}, saved)
+	c.checkRefusal(later, "import the missing export or a complete one")
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "penicillin"), formatAllergy("b", 1, "latex")), 4).markComplete())
+	c.CheckLists("penicillin", "latex")
 }

@@ -132,7 +132,8 @@ func (r *importRun) executeUndo(ctx context.Context) error {
 
 // planUndo visits each list that has a step, a conflict, or a Medication whose update is undone.
 func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool) error {
-	medications, wasDeleted := map[fhir.Name]bool{}, map[fhir.Name]bool{}
+	medications, wasDeleted := map[fhir.Name]int64{}, map[fhir.Name]bool{}
+	r.source.RevertedMedications = medications
 	firstNumber := r.state.findFirstRevertedRun()
 	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) (int, error) {
 		state, shardBytes, err := r.readShard(ctx, shard)
@@ -159,7 +160,7 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 				}
 				err = cmp.Or(err, r.bindings.queueEntryReturn(step, state.Ledgers[key].Rows[step.Name], isRepeated))
 				if step.Name.IsMedication() && step.IsRewritten && bulk.IsStateKey(key) {
-					medications[step.Name] = true
+					medications[step.Name] = min(step.RunNumber, cmp.Or(medications[step.Name], step.RunNumber))
 					wasDeleted[step.Name] = wasDeleted[step.Name] || step.Row != nil && step.Row.State.Presence == order.Deleted
 				}
 			}
@@ -176,7 +177,7 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 	return r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
 		needsVisit := ledger.NeedsVisit()
 		for name := range ledger.Rows {
-			needsVisit = needsVisit || medications[name]
+			needsVisit = needsVisit || medications[name] != 0
 			if wasDeleted[name] && !bulk.IsStateKey(key) {
 				if err := r.plan.AddTakenMedication(key, name); err != nil {
 					return err

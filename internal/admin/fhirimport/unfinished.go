@@ -55,6 +55,7 @@ func (r *importRun) checkUnfinishedBindingChange(next run) error {
 func (s *sourceState) abandonBindingUndo() {
 	if _, undone := s.findUnfinishedBindingChange(); undone != nil && undone.isUndone() {
 		undone.UndoneAfter = 0
+		undone.FirstUndoneAfter = 0
 		s.removeProblems(func(problem sourceProblem) bool {
 			return problem.Kind == problemInterruptedUndo && problem.RunNumber == undone.Number
 		})
@@ -134,20 +135,45 @@ func (s *ledgerGuard) checkUnfinishedBindingChanges(ctx context.Context) error {
 	return nil
 }
 
-// checkInterruptedImports refuses a later export while one with Patients is unfinished. That one may have given an ID
-// to another person without storing the binding, and the later export need not have the Patient again.
+// listInterruptedImports returns the problems of the unfinished imports of exports that no undo has taken back.
+func (s *sourceState) listInterruptedImports() []sourceProblem {
+	return slices.DeleteFunc(slices.Clone(s.Problems), func(problem sourceProblem) bool {
+		return problem.Kind != problemInterruptedImport || problem.Export.Sequence == 0 || s.isUndone(problem.RunNumber)
+	})
+}
+
+// checkInterruptedImports refuses a later export while an import is unfinished, because that is a gap: an incremental
+// export does not have its changes again. An operator may accept that gap, unless the import had Patients. It may then
+// have given an ID to another person without storing the binding.
 func (r *importRun) checkInterruptedImports(next run) error {
-	var last sourceProblem
-	for _, problem := range r.state.Problems {
-		hasPatients := problem.Kind == problemInterruptedImport && slices.Contains(problem.Types, "Patient")
-		if hasPatients && !r.state.isUndone(problem.RunNumber) && problem.Export.Sequence > last.Export.Sequence {
+	var last, lastWithPatients sourceProblem
+	for _, problem := range r.state.listInterruptedImports() {
+		if problem.Export.Sequence > last.Export.Sequence {
 			last = problem
 		}
+		if slices.Contains(problem.Types, "Patient") && problem.Export.Sequence > lastWithPatients.Export.Sequence {
+			lastWithPatients = problem
+		}
 	}
-	isLater := slices.Min(r.state.listSequences(r.plan.Export, next.Export)) > last.Export.Sequence
-	if last.Kind == "" || !isLater || slices.Contains(next.CompleteTypes, "Patient") {
-		return nil
+	sequence := slices.Min(r.state.listSequences(r.plan.Export, next.Export))
+	isFollowed := func(problem sourceProblem) bool { return problem.Kind != "" && sequence > problem.Export.Sequence }
+	switch {
+	case isFollowed(lastWithPatients) && !slices.Contains(next.CompleteTypes, "Patient"):
+		return fmt.Errorf("run %s was interrupted, and its Patients may not have been checked, so no list was written; "+
+			"first run it again, or import a complete export with Patients", formatRunID(r.source.Name, lastWithPatients.RunNumber))
+	case isFollowed(last) && !r.plan.Options.IsComplete && !r.options.AllowsGap:
+		return fmt.Errorf("run %s was interrupted, and this export may lack its changes, so no list was written; "+
+			"first run it again, or import a complete export", formatRunID(r.source.Name, last.RunNumber))
 	}
-	return fmt.Errorf("run %s was interrupted, and its Patients may not have been checked, so no list was written; "+
-		"first run it again, or import a complete export with Patients", formatRunID(r.source.Name, last.RunNumber))
+	return nil
+}
+
+// findLastUnfinishedImport returns the number of the last interrupted import that next does not finish, or 0.
+func (r *importRun) findLastUnfinishedImport(next run) (number int64) {
+	for _, problem := range r.state.listInterruptedImports() {
+		if !next.finishesImport(problem, r.plan.Types, r.bindings.coverage.Sequences) {
+			number = max(number, problem.RunNumber)
+		}
+	}
+	return number
 }

@@ -70,6 +70,14 @@ func findMedication(members rawjson.Object, baseURL string) Reference {
 	return Reference{}
 }
 
+// HasSameDrug reports whether two Medications agree in the members that name the drug and its strength.
+func HasSameDrug(a, b []byte) bool {
+	first, second := rawjson.SplitObject(a), rawjson.SplitObject(b)
+	return !slices.ContainsFunc([]string{"code", "form", "amount", "ingredient", "contained"}, func(name string) bool {
+		return !bytes.Equal(first.GetValue(name), second.GetValue(name))
+	})
+}
+
 // ParseVersion returns the version that the literal reference text names, or "".
 func ParseVersion(text string) string {
 	_, version, _ := strings.Cut(text, "/_history/")

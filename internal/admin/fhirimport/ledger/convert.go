@@ -146,6 +146,7 @@ func encodeStatement(value merge.Statement) statement {
 		State:          encodeState(value.State),
 		Text:           value.Text,
 		IsContradicted: value.IsContradicted,
+		IsKept:         value.IsKept,
 		Verdict:        uint8(value.Evidence.Verdict),
 		Person:         person(value.Evidence.Person),
 	}
@@ -156,6 +157,7 @@ func decodeStatement(stored statement) merge.Statement {
 		State:          decodeState(stored.State),
 		Text:           stored.Text,
 		IsContradicted: stored.IsContradicted,
+		IsKept:         stored.IsKept,
 		Evidence: identity.Evidence{
 			Verdict: identity.Verdict(stored.Verdict),
 			Person:  fhir.PersonHashes(stored.Person),

@@ -46,6 +46,7 @@ type Source struct {
 	UntimedBefore      int64
 	Coverage           map[string][]Period // since format 4
 	HasCheckedBindings bool
+	FirstVersionedRun  int64 // release 0.6.0 lacks and drops it
 }
 
 // PastExport identifies an export that a source has imported.
@@ -58,20 +59,21 @@ type PastExport struct {
 
 // Run is one import of a source.
 type Run struct {
-	Number          int64
-	Export          Export
-	CompleteTypes   []string
-	ResolutionHash  uint64
-	BaseURL         string
-	PreviousBaseURL string
-	DependsOnOrder  bool
-	ResolvesOrder   bool
-	Finished        []Problem
-	AwaitsUndo      bool
-	FollowsLostRun  bool
-	ChangesBindings bool
-	UndoneAfter     int64
-	Coverage        map[string][]Period // since format 4
+	Number           int64
+	Export           Export
+	CompleteTypes    []string
+	ResolutionHash   uint64
+	BaseURL          string
+	PreviousBaseURL  string
+	DependsOnOrder   bool
+	ResolvesOrder    bool
+	Finished         []Problem
+	AwaitsUndo       bool
+	FollowsLostRun   bool
+	ChangesBindings  bool
+	UndoneAfter      int64
+	Coverage         map[string][]Period // since format 4
+	FirstUndoneAfter int64               // release 0.6.0 lacks and drops it
 }
 
 // Period is a span of time whose changes an export has.
@@ -170,6 +172,7 @@ type statement struct {
 	IsContradicted bool
 	Verdict        uint8
 	Person         person
+	IsKept         bool // release 0.6.0 lacks and drops it
 
 	// Only the formats 2 and 3 set the following; see upgrade.go.
 	IsRemapped       bool

@@ -105,6 +105,10 @@ func (m *merger) getResolution(conflict Conflict) Resolution {
 	if isOwnRecord && isVersionConflict && m.Resolutions[conflict] == KeepStored {
 		return Unresolved
 	}
+	takesRow := m.Resolutions[conflict] == TakeSource && conflict.Reason != ReasonUnknownOrder
+	if name := fhir.Name(conflict.Resource); takesRow && m.mayMissChange(name) && m.isPinned(name) {
+		return Unresolved
+	}
 	hasAlternatives := len(m.rows[fhir.Name(conflict.Resource)].Unordered) > 0
 	for _, closed := range m.Ledger.Closed {
 		isSame := closed.Resource == conflict.Resource && closed.Digests == conflict.Digests

@@ -75,7 +75,9 @@ type Statement struct {
 	Text  []byte // may be nil also for a present resource
 	// IsContradicted means that an export which arrived after this unordered statement had the row's state again.
 	IsContradicted bool
-	Evidence       identity.Evidence // no merge uses it
+	// IsKept means that an operator has preferred this state to an unordered or incomplete one, which may be newer.
+	IsKept   bool
+	Evidence identity.Evidence // no merge uses it
 }
 
 // Revision is a resource's base from one write of the record on.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -24,9 +25,12 @@ type medicationTexts map[fhir.Name][]byte
 // authorTexts has the medicationTexts of each kind of author.
 type authorTexts struct {
 	stored   medicationTexts           // for an entry that the merge has left as it was
-	outdated medicationTexts           // the same, if the source has changed or removed the entry's resource since
+	outdated medicationTexts           // the same, if the entry is the source's but lacks the source's current content
 	source   medicationTexts           // for an entry to which the merge has given the source's content
 	reverted map[int64]medicationTexts // for an entry that an undo has returned to its state before a run, by its number
+
+	firstRevertedRun int64 // of an undo: the first run whose change of one of the list's Medications it takes back
+	changesDrug      bool  // the merge has replaced a Medication with one for which fhir.HasSameDrug is false
 }
 
 // pinMedications requires that the merge has brought the Medications and all other entries to their new states.
@@ -37,9 +41,15 @@ func (m *merger) pinMedications() (hasPinned bool) {
 	}
 	texts := &authorTexts{
 		stored: m.listReplacedMedications(false), outdated: m.listReplacedMedications(true), source: m.listSourceMedications(),
-		reverted: map[int64]medicationTexts{},
+		reverted: map[int64]medicationTexts{}, firstRevertedRun: m.UndoneRun,
 	}
-	if len(texts.outdated)+len(texts.source) == 0 && !m.IsUndo {
+	for name, text := range texts.outdated {
+		texts.firstRevertedRun = min(texts.firstRevertedRun, cmp.Or(m.RevertedMedications[name], m.UndoneRun))
+		if entry := m.findEntry(newRemoval(name)); entry != nil && m.rewrites[name].originalText != nil {
+			texts.changesDrug = texts.changesDrug || !fhir.HasSameDrug(text, entry.GetResource())
+		}
+	}
+	if len(texts.outdated)+len(texts.source)+len(m.Resolutions) == 0 && !m.IsUndo {
 		return false
 	}
 	names := m.indexOwnEntries()
@@ -48,6 +58,7 @@ func (m *merger) pinMedications() (hasPinned bool) {
 	})
 	// All copies precede the first pin, because a Medication with an ingredient can be both copied and pinned.
 	pinnedTexts, pinnedMedications := map[*fhir.Entry][]byte{}, medicationTexts{}
+	hasOwnVersion := map[*fhir.Entry]bool{}
 	for _, selectsMedications := range []bool{true, false} {
 		for _, entry := range m.bundle.Entries {
 			name := names[entry]
@@ -55,10 +66,12 @@ func (m *merger) pinMedications() (hasPinned bool) {
 				continue
 			}
 			seenTexts := m.selectSeenTexts(entry, name, texts)
+			if versions := m.listReferencedVersions(entry, name); len(versions) > 0 {
+				seenTexts = combineTexts(seenTexts, versions)
+				hasOwnVersion[entry] = true
+			}
 			if seenTexts != nil && len(pinnedMedications) > 0 { // a pin may give them other ingredients than this author saw
-				combined := maps.Clone(pinnedMedications)
-				maps.Copy(combined, seenTexts)
-				seenTexts = combined
+				seenTexts = combineTexts(pinnedMedications, seenTexts)
 			}
 			if len(seenTexts) > 0 {
 				pinnedTexts[entry] = m.containMedications(entry, name, seenTexts, getResolver())
@@ -70,11 +83,19 @@ func (m *merger) pinMedications() (hasPinned bool) {
 	}
 	for _, entry := range slices.Clone(m.bundle.Entries) {
 		if text := pinnedTexts[entry]; text != nil {
-			m.pinEntry(entry, names[entry], text)
+			m.pinEntry(entry, names[entry], text, hasOwnVersion[entry])
 			hasPinned = true
 		}
 	}
 	return hasPinned
+}
+
+// combineTexts returns the union of texts and preferred.
+func combineTexts(texts, preferred medicationTexts) medicationTexts {
+	combined := medicationTexts{}
+	maps.Copy(combined, texts)
+	maps.Copy(combined, preferred)
+	return combined
 }
 
 // selectSeenTexts returns the texts of the last author of entry, or nil if that needs no check.
@@ -95,9 +116,9 @@ func (m *merger) selectSeenTexts(entry *fhir.Entry, name fhir.Name, texts *autho
 		return listUnknownIngredients(entry)
 	case m.isWritten(name):
 		return texts.source
-	case m.followsMedications(name, entry):
+	case m.followsMedications(name, entry, texts):
 		return nil
-	case state.IsZero() || !m.bases[name].HasSameContent(state):
+	case state.IsZero() || !m.bases[name].HasSameContent(state) || !m.hasSourceContent(name, entry):
 		return texts.outdated
 	}
 	return texts.stored
@@ -293,16 +314,30 @@ func (m *merger) getBasesBeforeRun(runNumber int64) map[fhir.Name]fhir.Digest {
 
 // followsMedications reports whether entry, whose content this merge has not changed, is what the source prescribes
 // together with the current versions of its Medications.
-func (m *merger) followsMedications(name fhir.Name, entry *fhir.Entry) bool {
+func (m *merger) followsMedications(name fhir.Name, entry *fhir.Entry, texts *authorTexts) bool {
 	row := m.rows[name]
-	isStatedLater := m.IsUndo && row.RunNumber > m.UndoneRun
+	isStatedLater := m.IsUndo && row.RunNumber > texts.firstRevertedRun
+	mayHaveLostVersion := row.RunNumber < m.FirstVersionedRun && !name.IsMedication() && texts.changesDrug
 	isNeverStated := row.Status == Found && row.State.Export.Sequence == 0 // so its state may be a client's version
-	mayBeOutdated := len(row.Unordered) > 0 || m.isWithheld(name)
-	if m.isResolvedNow(name, KeepStored) || isStatedLater || isNeverStated || mayBeOutdated {
+	mayBeOutdated := m.isWithheld(name) || m.mayMissChange(name)
+	isKept := row.IsKept || m.isResolvedNow(name, KeepStored)
+	if isKept || isStatedLater || isNeverStated || mayBeOutdated || mayHaveLostVersion {
 		return false
 	}
-	_, hasSourceContent := fhir.FindAddedNotes(entry.GetResource(), row.State.Digest, m.provenance.HasNotationEdit)
-	return hasSourceContent && !slices.ContainsFunc(m.listVersionedTargets(entry.GetResource()), versionedTarget.isOtherVersion)
+	return m.hasSourceContent(name, entry) &&
+		!slices.ContainsFunc(m.listVersionedTargets(entry.GetResource()), versionedTarget.isOtherVersion)
+}
+
+// hasSourceContent reports whether entry has the content of its row's state, apart from appended notes.
+func (m *merger) hasSourceContent(name fhir.Name, entry *fhir.Entry) bool {
+	_, hasContent := fhir.FindAddedNotes(entry.GetResource(), m.rows[name].State.Digest, m.provenance.HasNotationEdit)
+	return hasContent
+}
+
+// mayMissChange reports whether an unfinished import or an unordered statement may have a newer state of the resource
+// called name than its row. No pin of that resource ends while that is so.
+func (m *merger) mayMissChange(name fhir.Name) bool {
+	return m.rows[name].RunNumber < m.UnfinishedRun || len(m.rows[name].Unordered) > 0
 }
 
 // findMedicationName returns the source's Medication that reference names in an entry of the source, or "".
@@ -344,14 +379,16 @@ func (m *merger) containMedications(entry *fhir.Entry, name fhir.Name, seenTexts
 		if target == "" || target == name {
 			return nil
 		}
-		if seen := seenTexts[target]; seen != nil {
+		copied := seenTexts[target]
+		if copied != nil {
 			isAffected = true
-			return seen
+		} else if medication := m.findEntry(newRemoval(target)); medication != nil {
+			copied = medication.GetResource()
 		}
-		if medication := m.findEntry(newRemoval(target)); medication != nil {
-			return medication.GetResource()
+		if isDirect && m.isUnapprovedVersion(name, reference, copied) { // the copy would hide that conflict
+			return fhir.FormatUnknownMedication(target)
 		}
-		return nil
+		return copied
 	})
 	if !isAffected {
 		return nil
@@ -360,7 +397,8 @@ func (m *merger) containMedications(entry *fhir.Entry, name fhir.Name, seenTexts
 }
 
 // pinEntry gives entry the result of containMedications. name is empty unless entry is the source's.
-func (m *merger) pinEntry(entry *fhir.Entry, name fhir.Name, text []byte) {
+// hasOwnVersion means that text has a result of listReferencedVersions, which no later merge could find again.
+func (m *merger) pinEntry(entry *fhir.Entry, name fhir.Name, text []byte, hasOwnVersion bool) {
 	description := fhir.ParseDescription(text)
 	m.provenance.IsImported = false
 	if name == "" {
@@ -371,7 +409,7 @@ func (m *merger) pinEntry(entry *fhir.Entry, name fhir.Name, text []byte) {
 	}
 	row := m.rows[name]
 	hasSourceText := getDigest(entry) == row.State.Digest
-	isProvisional := hasSourceText && m.isWritten(name) && !m.IsUndo
+	isProvisional := hasSourceText && m.isWritten(name) && !m.IsUndo && !hasOwnVersion
 	if change, isStated := m.changes[name]; isStated {
 		row.Text = change.Text
 	} else if hasSourceText {
@@ -425,7 +463,7 @@ func isUneditedPin(entry *fhir.Entry, base fhir.Digest) bool {
 // releasesPin reports whether change may replace a provisional pin, because the source has stated the resource or
 // one of its Medications again. If the list still has another Medication, pinMedications repeats the pin.
 func (m *merger) releasesPin(entry *fhir.Entry, change Change, isStated bool) bool {
-	if entry == nil || m.bases[change.Name] != deriveProvisionalBase(entry) || m.IsUndo || m.IsBlocked {
+	if entry == nil || m.bases[change.Name] != deriveProvisionalBase(entry) || m.IsUndo || m.IsBlocked || m.mayMissChange(change.Name) {
 		return false
 	}
 	if _, isPinnedNow := m.rewrites[change.Name]; isPinnedNow || m.isResolvedNow(change.Name, KeepStored) {

@@ -61,31 +61,82 @@ func (m *merger) replacesEqualVersion(target versionedTarget) bool {
 		getVersionID(record.originalText) == target.referencedVersion
 }
 
-// checkMedicationVersions reports each of the source's entries that references a version which the list does not have.
-// It accepts the conflict if the versions are known to be equal. That lasts until the Medication's content changes.
-func (m *merger) checkMedicationVersions() {
-	for _, entry := range m.bundle.Entries {
-		digests, isEqual := "", !m.IsUndo // an undo logs no acceptance
-		for _, target := range m.listVersionedTargets(entry.GetResource()) {
-			if target.statesOtherVersion() {
-				isEqual = isEqual && m.replacesEqualVersion(target)
-				digests += target.referencedVersion + "-" + fhir.Digest{Content: getDigest(target.entry).Content}.String()
-			}
-		}
-		if digests == "" || !entry.HasSource() || m.entries.removed[entry] {
-			continue
-		}
-		if name := m.getEntryName(entry); name != "" {
-			conflict := Conflict{
-				Resource: string(name), Reason: ReasonIncompleteResource, Digests: digests, Detail: DetailMedicationVersion,
-			}
-			if isEqual {
-				m.reportUnlessKept(conflict, true)
-			} else {
-				m.reportCondition(conflict)
-			}
+// newVersionConflict returns the conflict of entry if it references a version that the list does not have.
+// isEqual means that each such version is known to be equal to the list's.
+func (m *merger) newVersionConflict(entry *fhir.Entry) (conflict Conflict, isEqual bool) {
+	digests, isEqual := "", !m.IsUndo // an undo logs no acceptance
+	for _, target := range m.listVersionedTargets(entry.GetResource()) {
+		if target.statesOtherVersion() {
+			isEqual = isEqual && m.replacesEqualVersion(target)
+			digests += target.referencedVersion + "-" + fhir.Digest{Content: getDigest(target.entry).Content}.String()
 		}
 	}
+	if digests == "" || !entry.HasSource() || m.entries.removed[entry] || m.getEntryName(entry) == "" {
+		return Conflict{}, false
+	}
+	return Conflict{
+		Key: m.Key, Resource: string(m.getEntryName(entry)), Reason: ReasonIncompleteResource, Digests: digests,
+		Detail: DetailMedicationVersion,
+	}, isEqual
+}
+
+// checkMedicationVersions reports each result of newVersionConflict. It accepts the conflict if the versions are equal,
+// or if an operator takes the source's. That lasts until the Medication's content changes.
+func (m *merger) checkMedicationVersions() {
+	for _, entry := range m.bundle.Entries {
+		if conflict, isEqual := m.newVersionConflict(entry); conflict.Resource != "" {
+			m.reportUnlessKept(conflict, isEqual || m.Resolutions[conflict.WithoutDetail()] == TakeSource)
+		}
+	}
+}
+
+// listReferencedVersions returns what the versioned references of the source's entry name instead of the list's
+// Medications: the version that this merge has replaced while it wrote the entry, or else an unknown one if an operator
+// keeps the entry of a newVersionConflict. name is empty unless entry is the source's.
+func (m *merger) listReferencedVersions(entry *fhir.Entry, name fhir.Name) medicationTexts {
+	targets := m.listVersionedTargets(entry.GetResource())
+	if len(targets) == 0 || name == "" || m.IsUndo || m.entries.removed[entry] {
+		return nil
+	}
+	conflict, isEqual := m.newVersionConflict(entry)
+	_, wasAccepted := m.findAcceptance(conflict.WithoutDetail())
+	isKept := m.Resolutions[conflict.WithoutDetail()] == KeepStored && !isEqual && !wasAccepted
+	texts := medicationTexts{}
+	for _, target := range targets {
+		switch {
+		case m.isWritten(name) && m.replacesReferencedVersion(name, target):
+			texts[target.name] = m.rewrites[target.name].originalText
+		case isKept && target.statesOtherVersion():
+			texts[target.name] = fhir.FormatUnknownMedication(target.name)
+		}
+	}
+	return texts
+}
+
+// replacesReferencedVersion reports whether this merge has replaced the version that the entry called name references
+// with other content. If the Medication states no version, an unchanged reference shows that.
+func (m *merger) replacesReferencedVersion(name fhir.Name, target versionedTarget) bool {
+	record := m.rewrites[target.name]
+	if record.originalText == nil || record.current.HasSameContent(record.original) || !target.isOtherVersion() {
+		return false
+	}
+	if replacedVersion := getVersionID(record.originalText); replacedVersion != "" {
+		return replacedVersion == target.referencedVersion
+	}
+	return slices.ContainsFunc(m.listVersionedTargets(m.rewrites[name].originalText), func(earlier versionedTarget) bool {
+		return earlier.name == target.name && earlier.referencedVersion == target.referencedVersion
+	})
+}
+
+// isUnapprovedVersion reports whether reference, in the source's entry called name, names another version than
+// medication states, and the entry has no accepted conflict about that.
+func (m *merger) isUnapprovedVersion(name fhir.Name, reference string, medication []byte) bool {
+	target := versionedTarget{referencedVersion: fhir.ParseVersion(reference), storedVersion: getVersionID(medication)}
+	isApproval := func(conflict Conflict) bool {
+		return conflict.Resource == string(name) && conflict.Reason == ReasonIncompleteResource
+	}
+	return name != "" && target.referencedVersion != "" && target.statesOtherVersion() &&
+		!slices.ContainsFunc(m.Ledger.Accepted, isApproval)
 }
 
 // missesMedicationChange reports whether the list is blocked, and the source has changed one of its Medications.

@@ -56,6 +56,12 @@ type Source struct {
 	ConfirmsLedger   bool // an operator says that a restored Ledger has had every import again
 	IsUndo           bool
 	UndoneRun        int64 // the number of the run that an undo reverts
+	// RevertedMedications has, for an undo, the first undone run that has changed each Medication's own record.
+	RevertedMedications map[fhir.Name]int64
+	// UnfinishedRun is the number of the last interrupted import whose changes the lists may still lack after this one, or 0.
+	UnfinishedRun int64
+	// FirstVersionedRun is, for an import, the first run that has kept the version in a reference to a Medication.
+	FirstVersionedRun int64
 	// ListWithheldVersions is Ledger.ListWithheldVersions of a Medication's own record. It may be nil.
 	ListWithheldVersions func(fhir.Name) []Statement
 }

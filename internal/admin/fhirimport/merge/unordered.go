@@ -73,6 +73,8 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 		switch resolution {
 		case Unresolved:
 			remaining = slices.Insert(remaining, 0, statement)
+		case KeepStored:
+			m.updateRow(name, func(row *Row) { row.IsKept = true })
 		case TakeSource:
 			m.bases[name], m.result.Ledger.Conflicts = change.Digest, m.result.Ledger.Conflicts[:conflictCount]
 			m.updateRow(name, func(row *Row) {
