@@ -211,7 +211,7 @@ if a server did not confirm the list. Repeating the command sends the list again
 	addConfigFlag(command, provision.AdminConfigFileName)
 	addTimeoutFlag(command, defaultTimeout)
 	addJSONFlag(command)
-	command.Flags().BoolVar(&selection.AcceptsOutage, "accept-outage", false, "revoke IDs or sites even if a group permanently loses its write quorum, so that writes need a new cluster")
+	command.Flags().BoolVar(&selection.AcceptsOutage, "accept-outage", false, "revoke IDs or sites even if a group loses its write quorum until cluster apply --stopped")
 	command.Flags().StringArrayVar(&selection.Serials, "serial", nil, "revoke the certificate with this `SERIAL`; repeatable")
 	command.Flags().StringArrayVar(&selection.Sites, "site", nil, "revoke this `SITE` permanently; repeatable")
 	return command

@@ -88,7 +88,8 @@ After an interruption, run the command again.`,
 		}
 		return a.applyChange(stoppedIDs, func() ([]cluster.Server, error) { return target, nil })
 	})
-	command.Flags().StringSliceVar(&stoppedIDs, "stopped", nil, "`IDS` of servers that moved without their data, and whose former hosts are permanently off")
+	command.Flags().StringSliceVar(&stoppedIDs, "stopped", nil,
+		"`IDS` of servers whose hosts are permanently off: revoked ones, and the former hosts of those that moved without their data")
 	addInventoryFlag(command, true)
 	return command
 }

@@ -53,7 +53,7 @@ type Options struct {
 	SigningKey ed25519.PrivateKey
 	// StateDirectory, if set, records that servers have got copies outside their groups.
 	StateDirectory string
-	// StoppedIDs name the moved servers whose former hosts the administrator has stopped permanently.
+	// StoppedIDs name the revoked servers, and the former hosts of moved ones, that the administrator has stopped permanently.
 	StoppedIDs []string
 	// ReportProgress may be nil. It does not block.
 	ReportProgress func(Progress)
@@ -90,8 +90,11 @@ func newChange(env remote.Environment, options Options) *change {
 // So calling Apply again resumes an interrupted change, also toward another target.
 func Apply(env remote.Environment, options Options) error {
 	c := newChange(env, options)
-	if err := c.confirmCurrentMap(); err != nil {
+	if err := c.declareStoppedServers(); err != nil {
 		return err
+	}
+	if err := c.confirmCurrentMap(); err != nil {
+		return c.suggestStoppedFlag(err)
 	}
 	c.current = env.Store().Map()
 	if err := validateTarget(c.current, c.Target); err != nil {
@@ -297,7 +300,7 @@ func (c *change) confirmCurrentMap() error {
 		if latest.IsSuspended() || len(findForks(c.env, latest, servers, replies)) > 0 {
 			return cluster.ErrFork
 		}
-		hasConfirmed := func(index int) bool { return hasMap(replies[index], latest) }
+		hasConfirmed := func(index int) bool { return hasMap(replies[index], latest) || c.isStopped(servers[index]) }
 		if err := requireWriteQuorums(clusterMap, servers, hasConfirmed); err != nil {
 			return err
 		}

@@ -45,6 +45,7 @@ func (c *change) waitForNewMembers(joins []scan.Join) error {
 		if isStalled {
 			joins = c.deferUndecidedRecords(joins)
 			supplied, _ = c.catchUpServers(listJoiningServers(joins))
+			joins = c.deferReplacements(joins)
 		} else if isSlow { // A failed request proves nothing here: an agent may have a better link to the member.
 			_, supplied = c.catchUpServers(listJoiningServers(joins))
 		}
@@ -150,6 +151,7 @@ func (c *change) waitForSources(draft *cluster.Map) error {
 // findBlockingMembers returns the incomplete members of the groups that draft changes and that have too many of them.
 func (c *change) findBlockingMembers(draft *cluster.Map) (blocking []cluster.Server) {
 	spareCount, partitions := max(0, countSpareSources(c.current.Thresholds())), listPartitions(findJoins(draft))
+	partitions = slices.DeleteFunc(partitions, func(partition uint32) bool { return c.isReplacingStoppedMember(draft, partition) })
 	// A new member that finishStep did not wait for counts until it reports that it has every record.
 	unfinished := c.replicator.FindUnfinishedJoins(c.current, findJoins(c.current))
 	for index, incomplete := range c.replicator.FindMembers(c.current, 0, partitions, verdict.IsIncomplete) {

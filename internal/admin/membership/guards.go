@@ -29,7 +29,8 @@ func (c *change) requireFormerHosts() error {
 			replaced, statuses[index] = append(replaced, server), nil
 		}
 	}
-	err := requireWriteQuorums(c.current, c.current.Servers, func(index int) bool { return statuses[index] != nil })
+	isFenced := func(index int) bool { return statuses[index] != nil || c.isStopped(servers[index]) }
+	err := requireWriteQuorums(c.current, c.current.Servers, isFenced)
 	if err != nil && len(replaced) > 0 {
 		return fmt.Errorf("%w; the new addresses have no data of %s, so the former hosts could go on answering reads with stale values; "+
 			"make sure that they are permanently off, not just unreachable, and name their IDs in --stopped", err, FormatServers(replaced))
@@ -97,7 +98,7 @@ func (c *change) checkRecoverySuspension(next, previous cluster.Membership) erro
 func (c *change) requireFloors(draft *cluster.Map) error {
 	lacksFloors := c.replicator.FindPartitionsWithoutFloors(c.current)
 	for _, partition := range listPartitions(findJoins(draft)) {
-		if lacksFloors[partition] {
+		if lacksFloors[partition] && !c.isReplacingStoppedMember(draft, partition) {
 			return cmp.Or(c.checkConflict(),
 				fmt.Errorf(`too few members of partition %d accept writes; check the agents with "maskstore status"`, partition))
 		}

@@ -72,7 +72,8 @@ func listDepartingMembers(current *cluster.Map, target []cluster.Server) []clust
 	})
 }
 
-// mayLackUsableData reports whether the server's site is revoked, or the server joins groups in the current epoch.
+// mayLackUsableData reports whether the server's site is revoked, or the server is stopped or joins groups in the current epoch.
 func mayLackUsableData(current *cluster.Map, server cluster.Server, revocations *revocation.List) bool {
-	return isSiteRevoked(revocations, server.Site) || len(scan.GetJoinedPartitions(current, server.ID)) > 0
+	isRevoked := isSiteRevoked(revocations, server.Site) || revocations.IsStopped(server.ID, server.Site)
+	return isRevoked || len(scan.GetJoinedPartitions(current, server.ID)) > 0
 }

@@ -7,18 +7,6 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// 0.6 cluster-9
-func TestKnownBugGroupWithoutAWriteQuorumCannotDropRevokedMembers(t *testing.T) {
-	knownbug.ExpectFailure(t, "cluster-9", "has no write quorum", func(t *testing.T) {
-		c := startWithSpareSites(t)
-		c.putRecord("key")
-		servers := c.Map().Servers
-		c.runCommand(0, "cert", "revoke", servers[0].ID, servers[1].ID, "--accept-outage")
-		c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[2:]), "--keep-clients", servers[0].Site)
-		c.putRecord("key")
-	})
-}
-
 // 0.6 listed-13
 func TestKnownBugRevokedAgentMarksTheDiskOfAServerThatMissedTheRevocation(t *testing.T) {
 	knownbug.ExpectFailure(t, "listed-13", "the revoked agent made [0-9]+ partitions incomplete", func(t *testing.T) {

@@ -90,7 +90,7 @@ func (i *Issuer) revokeSitesFirst(ctx context.Context, client *coordinator.Coord
 }
 
 func (i *Issuer) isRevokedPermanently(server cluster.Server) bool {
-	return i.store.Revocations().GetCutoff(pki.Identity{ID: server.ID, Site: server.Site}).Equal(revocation.PermanentCutoff)
+	return i.store.Revocations().IsRevokedPermanently(server.ID, server.Site)
 }
 
 // checkRemainingQuorums fails if selection revokes a further server of a group that then lacks a write quorum.
@@ -98,7 +98,7 @@ func (i *Issuer) isRevokedPermanently(server cluster.Server) bool {
 // The previous groups of an unfinished change count too, because their write quorums admit the new members.
 func (i *Issuer) checkRemainingQuorums(selection Selection) error {
 	const advice = "revoke the servers with --serial, which allows new certificates, or run cert revoke with --accept-outage " +
-		"and then restore a backup into a new cluster, because this one can neither be recovered nor change its members"
+		"and then switch them off and replace them with cluster apply --stopped"
 	clusterMap := i.store.Map()
 	if err := i.checkGroups(selection, clusterMap.Servers, clusterMap.GetGroup); err != nil {
 		return fmt.Errorf("nothing was revoked, because %w; %s", err, advice)

@@ -77,3 +77,15 @@ func TestRemovalRevokesWorkstationsThatARestoredDirectoryLacks(t *testing.T) {
 	c.expectRecord("key", "--config", c.createWorkstation("new-ward"))
 	c.expectText(c.runFailingCommand(1, "cert", "renew", "ward"), "no certificate that is not revoked")
 }
+
+// 0.6 cluster-9
+func TestGroupWithoutAWriteQuorumDropsItsStoppedMembers(t *testing.T) {
+	c := startWithSpareSites(t)
+	c.putRecord("before")
+	servers := c.Map().Servers
+	c.runCommand(0, "cert", "revoke", servers[0].ID, servers[1].ID, "--accept-outage")
+	c.killProcesses(c.Servers[:2]...)
+	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[2:]), "--stopped", servers[0].ID+","+servers[1].ID)
+	c.expectRecord("before")
+	c.putRecord("after")
+}

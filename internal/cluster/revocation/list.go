@@ -21,6 +21,7 @@ const (
 	siteEntryPrefix = "site/" // only in stored lists: site/SECONDS/NAME means the same as a Site
 	// clientsEntryPrefix begins clients/SECONDS/NAME, which is a Site that spares the servers.
 	clientsEntryPrefix = "clients/"
+	stoppedEntryPrefix = "stopped/"
 )
 
 // PermanentCutoff follows the time of issuance of every certificate, so it revokes an ID or a site for good.
@@ -32,7 +33,7 @@ var PermanentCutoff = time.Date(9000, time.January, 1, 0, 0, 0, 0, time.UTC)
 // returned is immutable. A nil *List is the empty list, with version 0.
 type List struct {
 	Version uint64 `json:"version"` // at least 1; see computeVersion
-	// Serials holds serial numbers, and the results of NewKeyEntry, NewIDEntry and NewClientsEntry.
+	// Serials holds serial numbers, and the results of NewKeyEntry, NewIDEntry, NewClientsEntry and NewStoppedEntry.
 	Serials []string `json:"serials,omitempty"`
 	Sites   []Site   `json:"sites,omitempty"`
 
@@ -64,6 +65,20 @@ func NewIDEntry(id string, issuedBefore time.Time) string {
 // that was issued at or before issuedBefore, except those of its servers.
 func NewClientsEntry(site string, issuedBefore time.Time) string {
 	return fmt.Sprintf("%s%d/%s", clientsEntryPrefix, issuedBefore.Unix(), site)
+}
+
+// NewStoppedEntry returns the administrator's statement that a permanently revoked server never answers again.
+// It revokes nothing. It names the site too, because the ID of a revoked site's server may be used again elsewhere.
+func NewStoppedEntry(id, site string) string { return stoppedEntryPrefix + id + "/" + site }
+
+// IsStopped reports whether the list has the result of NewStoppedEntry.
+func (r *List) IsStopped(id, site string) bool {
+	return r != nil && r.hasEntry(NewStoppedEntry(id, site))
+}
+
+// IsRevokedPermanently reports whether no certificate for id at site can ever be valid.
+func (r *List) IsRevokedPermanently(id, site string) bool {
+	return r.GetCutoff(pki.Identity{ID: id, Site: site}).Equal(PermanentCutoff)
 }
 
 // appendSiteEntry decodes SECONDS/NAME, and ignores other text.

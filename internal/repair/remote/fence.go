@@ -21,7 +21,7 @@ func (c *Caller) FencePreviousEpoch(clusterMap *cluster.Map, partitions []uint32
 	unfenced = slices.Clone(partitions)
 	lastReplies, hadQuorum := make([]*wire.Reply, len(clusterMap.PreviousServers)), false
 	for round := 0; round < fenceRoundCount && len(unfenced) > 0; round++ {
-		confirmed, repeated := newConfirmations(clusterMap, unfenced), newConfirmations(clusterMap, unfenced)
+		confirmed, repeated := c.newConfirmations(clusterMap, unfenced), c.newConfirmations(clusterMap, unfenced)
 		awaited := confirmed
 		if hadQuorum {
 			awaited = repeated
@@ -71,8 +71,13 @@ type confirmations struct {
 	remaining  []uint32 // the partitions that isComplete has not yet found to have a quorum
 }
 
-func newConfirmations(clusterMap *cluster.Map, partitions []uint32) *confirmations {
-	return &confirmations{clusterMap, make([]bool, len(clusterMap.PreviousServers)), partitions}
+// newConfirmations counts the servers that the administrator has declared stopped, which answer under no map.
+func (c *Caller) newConfirmations(clusterMap *cluster.Map, partitions []uint32) *confirmations {
+	byServer := make([]bool, len(clusterMap.PreviousServers))
+	for index, server := range clusterMap.PreviousServers {
+		byServer[index] = c.env.Store().Revocations().IsStopped(server.ID, server.Site)
+	}
+	return &confirmations{clusterMap, byServer, partitions}
 }
 
 func (c *confirmations) hasQuorum(partition uint32) bool {
