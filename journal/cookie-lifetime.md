@@ -26,7 +26,7 @@ The old keys stay until that certificate expires or is revoked, which are the ru
 
 ## What it costs
 
-A stolen `cookie-keys` file decrypts 17 days of one server's recorded datagrams instead of 2, and a renewal no longer ends its use. A revoked client gains nothing, since its certificate is checked for every datagram.
+A `cookie-keys` file that is stolen [with the private key](bugs/stolen-cookie-keys-outlasted-a-renewal.md) decrypts 17 days of one server's recorded datagrams instead of 2, and a renewal no longer ends its use. A revoked client gains nothing, since its certificate is checked for every datagram.
 
 A client's daily renewal does not bound the nonces under a key, as I first assumed. A replay from another address makes the server seal a cookie and a retry frame however old the datagram is.
 100,000 replays a second for 17 days are 2^37 seals, and a nonce then repeats with a probability of 10^-7. I left that and documented it. A rate limit would let the same attacker block the clients that really move,

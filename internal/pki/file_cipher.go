@@ -12,7 +12,16 @@ import (
 // private key. Each purpose and each certificate has an independent key.
 func (c *Credentials) NewFileCipher(purpose string) cipher.AEAD {
 	pair := c.current.Load()
-	key, err := hkdf.Key(sha256.New, pair.certificate.PrivateKey.(ed25519.PrivateKey).Seed(), []byte(pair.identity.Serial), purpose, 32)
+	return deriveCipher(pair.certificate.PrivateKey.(ed25519.PrivateKey), []byte(pair.identity.Serial), purpose)
+}
+
+// NewKeyCipher is like NewFileCipher, but its key outlasts a renewal of the certificate.
+func (c *Credentials) NewKeyCipher(purpose string) cipher.AEAD {
+	return deriveCipher(c.current.Load().certificate.PrivateKey.(ed25519.PrivateKey), nil, purpose)
+}
+
+func deriveCipher(privateKey ed25519.PrivateKey, salt []byte, purpose string) cipher.AEAD {
+	key, err := hkdf.Key(sha256.New, privateKey.Seed(), salt, purpose, 32)
 	if err != nil {
 		panic(err)
 	}

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"encoding/json"
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -39,7 +41,8 @@ func TestNewCertificateNeverUsesThePreviousCookieKey(t *testing.T) {
 		serial = server.Serial
 		return serial != previous.Serial
 	})
-	key := datagram.LoadKeyring(filepath.Join(f.configuration.DataDirectory, datagram.KeyFileName)).GetCurrentKey()
+	serverCredentials := must(pki.LoadCredentials(f.configuration.CAFile, f.configuration.CertificateFile, f.configuration.KeyFile))
+	key := datagram.LoadKeyring(filepath.Join(f.configuration.DataDirectory, datagram.KeyFileName), serverCredentials).GetCurrentKey()
 	if key.Server.Serial != serial {
 		t.Errorf("the cookie key belongs to certificate %s, expected %s", key.Server.Serial, serial)
 	}
@@ -59,5 +62,17 @@ func TestNewClientCertificateDiscardsTheCookies(t *testing.T) {
 	_, restarted, _ := f.openClient(newDatagramOptions(credentials, stateFile))
 	if len(restarted.ExportRoutes()) > 0 {
 		t.Error("the keys of the previous certificate outlived its replacement and a restart")
+	}
+}
+
+// 0.6 listed-16
+func TestCookieKeyFileIsUselessWithoutThePrivateKey(t *testing.T) {
+	f := newInProcessFixture(t)
+	f.runServer(Options{})
+	f.obtainCookie(f.newCredentials(pki.RoleClient), "")
+	path := filepath.Join(f.configuration.DataDirectory, datagram.KeyFileName)
+	var file struct{ Keys []struct{ Secret [32]byte } }
+	if err := json.Unmarshal(must(os.ReadFile(path)), &file); err != nil || len(file.Keys) != 1 || file.Keys[0].Secret != [32]byte{} {
+		t.Fatalf("the file has the keys %v with error %v, expected one without a readable secret", file.Keys, err)
 	}
 }

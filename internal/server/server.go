@@ -100,7 +100,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 }
 
 func (s *server) serve(ctx context.Context, configuration config.Server, credentials *pki.Credentials) error {
-	keyring := datagram.LoadKeyring(filepath.Join(configuration.DataDirectory, datagram.KeyFileName))
+	keyring := datagram.LoadKeyring(filepath.Join(configuration.DataDirectory, datagram.KeyFileName), credentials)
 	saveWarnings := rate.Sometimes{Interval: time.Hour}
 	var rotationMutex sync.Mutex
 	rotateCookieKeys := func() {

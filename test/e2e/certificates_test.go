@@ -114,7 +114,7 @@ func TestRenewingEveryServerKeepsTheCookies(t *testing.T) {
 	}
 	waitUnderLoad("the server has a cookie key for each certificate", func(server *devcluster.Process) bool {
 		keys, _ := os.ReadFile(filepath.Join(server.DataDirectory, "cookie-keys"))
-		return bytes.Count(keys, []byte(`"secret"`)) == 2
+		return bytes.Count(keys, []byte(`"sealed_secret"`)) == 2
 	})
 	waitForDatagrams()
 	for _, server := range cluster.Servers {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/timer"
 	"pickett.example/maskstore/internal/pki"
@@ -70,7 +71,15 @@ func newGenerator(options Options, mapID wire.MapID, server *devcluster.Process)
 	g := &generator{options: options, mapID: mapID, path: udp.Path{Remote: address}, value: make([]byte, options.ValueBytes)}
 	cryptorand.Read(g.value)
 	g.digest = sha256.Sum256(g.value)
-	key := datagram.LoadKeyring(filepath.Join(server.DataDirectory, datagram.KeyFileName)).GetCurrentKey()
+	files, err := config.LoadServer(server.ConfigPath)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.LoadCredentials(files.CAFile, files.CertificateFile, files.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	key := datagram.LoadKeyring(filepath.Join(server.DataDirectory, datagram.KeyFileName), credentials).GetCurrentKey()
 	now := time.Now()
 	for index := range options.ClientCount {
 		session := datagram.Session{Address: address.Addr(), Client: pki.Identity{

@@ -63,7 +63,7 @@ func (e *endpoint) getWallTime() time.Time { return wallClockOrigin.Add(e.clock.
 // getDatagramServer follows the server's restarts. Another disk, an old one too, has lost the cookie keys.
 func (e *endpoint) getDatagramServer() *transportserver.DatagramServer {
 	if e.keyring == nil || e.keyringDisk != e.server.disk {
-		e.keyring, e.keyringDisk, e.datagrams = datagram.LoadKeyring(""), e.server.disk, nil
+		e.keyring, e.keyringDisk, e.datagrams = datagram.LoadKeyring("", nil), e.server.disk, nil
 		if err := e.keyring.Rotate(e.getWallTime(), e.identity, nil, nil); err != nil {
 			panic(err)
 		}

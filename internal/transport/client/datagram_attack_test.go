@@ -67,7 +67,7 @@ func TestClientKeepsItsKeysAtANewAddress(t *testing.T) {
 
 func TestInvalidRequestsAreRejected(t *testing.T) {
 	f := newDatagramFixture(t, respond)
-	keyring := datagram.LoadKeyring(filepath.Join(t.TempDir(), "keys"))
+	keyring := datagram.LoadKeyring(filepath.Join(t.TempDir(), "keys"), serverCredentials)
 	if err := rotateKeyring(keyring, "1"); err != nil {
 		t.Fatal(err)
 	}

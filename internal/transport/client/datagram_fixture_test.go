@@ -91,7 +91,7 @@ func newDatagramFixture(t *testing.T, handler transportserver.Handler) *datagram
 
 func (f *datagramFixture) restartServer(publicKey string) {
 	f.server.stop()
-	keyring := datagram.LoadKeyring(filepath.Join(f.directory, "keys"))
+	keyring := datagram.LoadKeyring(filepath.Join(f.directory, "keys"), serverCredentials)
 	if err := rotateKeyring(keyring, publicKey); err != nil {
 		f.t.Fatal(err)
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"math"
 	"math/big"
 	"net/netip"
@@ -16,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -30,7 +28,6 @@ const (
 	// KeyFileName is the file in a server's data directory that lets cookies outlive a restart.
 	KeyFileName = "cookie-keys"
 
-	keyFileVersion   = 3
 	cookieFixedBytes = len(Keys{}) + 4 + 4 + 1 + 1
 	fieldSeparator   = "\x00" // no ID or site contains it
 )
@@ -46,7 +43,7 @@ type Session struct {
 
 // CookieKey seals and opens cookies.
 type CookieKey struct {
-	Secret    [32]byte  `json:"secret"`
+	Secret    [32]byte  `json:"secret,omitzero"`
 	CreatedAt time.Time `json:"created_at"`
 	// Prefix starts each cookie, so that opening one needs no trial of every key. It is empty in a file of version 1.
 	Prefix []byte `json:"prefix"`
@@ -132,36 +129,24 @@ func formatSerial(buffer, number []byte) []byte {
 	return bytes.TrimPrefix(hex.AppendEncode(buffer, number), []byte("0"))
 }
 
-type keyFile struct {
-	Version int          `json:"version"`
-	Keys    []*CookieKey `json:"keys"` // the newest first
-	// WallClockLead is how far the time in messages is ahead of the wall clock.
-	WallClockLead time.Duration `json:"wall_clock_lead,omitempty"`
-}
-
 // Keyring holds one server's current cookie key and its predecessors.
 // It is safe for concurrent use, except that calls of Rotate must not overlap.
 type Keyring struct {
-	path    string
-	keys    atomic.Pointer[[]*CookieKey]
-	isSaved bool
-	clock   messageClock
+	path       string
+	privateKey PrivateKey
+	keys       atomic.Pointer[[]*CookieKey]
+	isSaved    bool
+	clock      messageClock
 }
 
-// LoadKeyring returns the keyring at path, or one in memory if path is empty. The caller calls Rotate before any use.
+// LoadKeyring returns the keyring at path, or one in memory if path is empty, for which privateKey may be nil.
+// The caller calls Rotate before any use.
 // A file that is missing or damaged gives an empty keyring, which costs each client one handshake.
-func LoadKeyring(path string) *Keyring {
-	var file keyFile
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &file) != nil || file.Version > keyFileVersion {
-		file.Keys = nil
-	}
-	file.Keys = slices.DeleteFunc(file.Keys, func(key *CookieKey) bool { return key == nil || key.Secret == [32]byte{} })
-	for _, key := range file.Keys {
-		key.aead = newAEAD(key.Secret[:])
-	}
-	keyring := &Keyring{path: path, isSaved: true}
-	keyring.keys.Store(&file.Keys)
-	if info, err := os.Stat(path); err == nil && len(file.Keys) > 0 {
+func LoadKeyring(path string, privateKey PrivateKey) *Keyring {
+	file, keys := readKeyFile(path, privateKey)
+	keyring := &Keyring{path: path, privateKey: privateKey, isSaved: file.Version == keyFileVersion}
+	keyring.keys.Store(&keys)
+	if info, err := os.Stat(path); err == nil && len(keys) > 0 {
 		c := &keyring.clock
 		c.loadedLead, c.savedLead, c.modifiedAt = file.WallClockLead, file.WallClockLead, info.ModTime()
 		c.loadedTime = time.Duration(c.modifiedAt.UnixNano()) + c.loadedLead
@@ -198,9 +183,9 @@ func (r *Keyring) Rotate(now time.Time, server pki.Identity, publicKey []byte, i
 		return nil
 	}
 	r.keys.Store(&keys)
-	data, err := json.Marshal(keyFile{keyFileVersion, keys, lead})
-	if err == nil && r.path != "" {
-		err = atomicfile.Write(r.path, data, 0o600)
+	var err error
+	if r.path != "" {
+		err = writeKeyFile(r.path, r.privateKey, keys, lead)
 	}
 	if r.isSaved = err == nil; r.isSaved {
 		r.clock.savedLead, r.clock.modifiedAt = lead, time.Time{}

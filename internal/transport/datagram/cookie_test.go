@@ -42,11 +42,11 @@ func (c certificate) rotate(t *testing.T, keyring *Keyring, age time.Duration) *
 // restartKeyring returns the keyring of a server that starts at startTime plus age.
 func restartKeyring(t *testing.T, path string, age time.Duration, serial string) *Keyring {
 	t.Helper()
-	return certificate{serial: serial}.rotate(t, LoadKeyring(path), age)
+	return certificate{serial: serial}.rotate(t, LoadKeyring(path, testPrivateKey), age)
 }
 
 func TestEveryCookieLasts16Days(t *testing.T) {
-	keyring, cookies := LoadKeyring(""), map[time.Duration][]byte{}
+	keyring, cookies := LoadKeyring("", nil), map[time.Duration][]byte{}
 	for age := time.Duration(0); age < 40*day; age += time.Hour {
 		if age > 0 { // The last cookie before a rotation has the shortest life.
 			cookies[age] = keyring.GetCurrentKey().SealCookie(testSession)
@@ -73,7 +73,7 @@ func (c countingAEAD) Open(output, nonce, ciphertext, associatedData []byte) ([]
 }
 
 func TestInvalidCookieIsNotTriedUnderEveryKey(t *testing.T) {
-	keyring, openCount := LoadKeyring(""), 0
+	keyring, openCount := LoadKeyring("", nil), 0
 	for age := time.Duration(0); age < 20*day; age += time.Hour {
 		certificate{serial: "1"}.rotate(t, keyring, age)
 	}
@@ -101,8 +101,8 @@ func TestCookieOutlivesARenewalWhileItsCertificateIsValid(t *testing.T) {
 		"new private key": {certificate{serial: "2", publicKey: "2"}, 0, false},
 	} {
 		path := filepath.Join(t.TempDir(), "keys")
-		first := certificate{serial: "1", validity: 5 * day}.rotate(t, LoadKeyring(path), 0).GetCurrentKey()
-		keyring := test.renewed.rotate(t, LoadKeyring(path), test.age)
+		first := certificate{serial: "1", validity: 5 * day}.rotate(t, LoadKeyring(path, testPrivateKey), 0).GetCurrentKey()
+		keyring := test.renewed.rotate(t, LoadKeyring(path, testPrivateKey), test.age)
 		if _, key := keyring.OpenCookie(startTime.Add(test.age), first.SealCookie(testSession)); (key != nil) != test.isAccepted {
 			t.Errorf("%s: the cookie is accepted: %t, expected %t", name, !test.isAccepted, test.isAccepted)
 		}
@@ -148,7 +148,7 @@ func TestCookieOutlivesRestartsUntilItsKeyExpires(t *testing.T) {
 			t.Errorf("after %v isRotated is %v", age, isRotated)
 		}
 	}
-	if _, key := LoadKeyring(path).OpenCookie(startTime, cookie); key != nil {
+	if _, key := LoadKeyring(path, testPrivateKey).OpenCookie(startTime, cookie); key != nil {
 		t.Error("the expired key is still on disk")
 	}
 	if first.IsAccepted(startTime.Add(MaxCookieLifetime), first.GetCurrentKey()) {

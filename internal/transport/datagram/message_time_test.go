@@ -10,7 +10,7 @@ import (
 
 func TestMessageTimeNeverStepsBack(t *testing.T) {
 	path, wallClock := filepath.Join(t.TempDir(), "keys"), time.Unix(1_800_000_000, 0)
-	keyring := LoadKeyring(path)
+	keyring := LoadKeyring(path, testPrivateKey)
 	var monotonicTime, previous time.Duration
 	for index, event := range []struct {
 		step      time.Duration
@@ -18,7 +18,7 @@ func TestMessageTimeNeverStepsBack(t *testing.T) {
 	}{{0, false}, {-time.Minute, false}, {0, true}, {time.Hour, false}, {-time.Minute, true}, {0, true}} {
 		wallClock, monotonicTime = wallClock.Add(time.Second+event.step), monotonicTime+time.Second
 		if event.isRestart {
-			keyring, monotonicTime = LoadKeyring(path), 0
+			keyring, monotonicTime = LoadKeyring(path, testPrivateKey), 0
 		}
 		current := keyring.GetMessageTime(wallClock, monotonicTime)
 		if err := keyring.Rotate(wallClock, pki.Identity{Role: pki.RoleServer}, []byte{1}, nil); err != nil || current < previous {

@@ -34,7 +34,7 @@ type datagramFixture struct {
 }
 
 func newDatagramFixture(handler Handler) *datagramFixture {
-	f := &datagramFixture{keyring: datagram.LoadKeyring(""), handler: handler}
+	f := &datagramFixture{keyring: datagram.LoadKeyring("", nil), handler: handler}
 	must(0, f.keyring.Rotate(startTime, serverCredentials.Identity(), nil, nil))
 	f.restartServer()
 	return f
