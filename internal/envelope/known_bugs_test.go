@@ -14,7 +14,7 @@ func TestCompressedSizeDoesNotConfirmAGuess(t *testing.T) {
 		const secret, wrongGuess = "chronic viral hepatitis C, genotype 1", "seasonal allergic rhinitis, to pollen"
 		filler := make([]byte, 200)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(filler) // It never fails.
-		for fillerBytes := range len(filler) {
+		for fillerBytes := range filler {
 			measureSize := func(guess string) int {
 				const format = `{"condition":%q,"padding":"%2000s","note":"%x%s"}`
 				return len(compressValue(fmt.Appendf(nil, format, secret, "", filler[:fillerBytes], guess)))
