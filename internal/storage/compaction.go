@@ -91,6 +91,7 @@ func (l *Log) Maintain(retainedBytes int64) error {
 		return err
 	}
 	l.retainedBytes = retainedBytes
+	l.savePurgeTime()
 	if err := l.measureSpace(); err != nil || !l.planMaintenance().rotatesHead {
 		return err
 	}

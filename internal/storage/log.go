@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -42,6 +43,7 @@ type Log struct {
 	manifest         manifest                   // as last saved
 	stagedMetadata   []byte                     // see StageMetadata
 	retainedBytes    int64                      // as last passed to Maintain
+	savedPurgeTime   time.Time                  // see savePurgeTime
 	syncedIndexBytes int64                      // of the head's index file
 	segments         atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.
 	manifestPosition atomic.Pointer[Position]   // the directory ID and the generation of manifest

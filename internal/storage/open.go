@@ -199,6 +199,7 @@ func (l *Log) Start(metadata []byte) error {
 	l.batchOffset, l.allocatedEnd = l.head.length.Load(), l.head.length.Load()
 	l.removeUnlistedFiles()
 	l.reserveManifestFiles()
+	l.savePurgeTime() // The first append renews the time that estimateLastPurgeCheck uses without that file.
 	l.recovery = nil
 	return l.measureSpace()
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 // Compaction alone would keep a released value for as long as its segment is mostly live. So that an erased value
 // leaves the disk, each segment also has a window in every purgePeriod, in which any released value makes it due.
 // The windows depend only on the wall clock, so a restart delays none of them. A segment whose window has ended
-// during an outage or a lack of space stays due. See journal/erasure.md.
+// during an outage or a lack of space stays due, also after a restart. See journal/erasure.md.
 const (
 	purgePeriod = 6 * 24 * time.Hour
 	purgeWindow = 24 * time.Hour
@@ -19,6 +20,16 @@ const (
 	PurgeDeadline = purgePeriod + purgeWindow
 )
 
+// This side file has the time before which every due purge has been done.
+//
+//	format version(4) Unix time in seconds(8) checksum(4)
+const (
+	purgeFileName      = "PURGED"
+	purgeFormatVersion = 1
+	// purgeSaveInterval bounds the windows that a restart repeats.
+	purgeSaveInterval = 10 * time.Minute
+)
+
 // goldenRatioMultiplier spreads consecutive numbers evenly over the range of a uint64.
 const goldenRatioMultiplier = 0x9e3779b97f4a7c15
 
@@ -27,22 +38,60 @@ func (l *Log) isPurgeDue(s *segment, now time.Time) bool {
 	if s.knownSince.IsZero() {
 		s.knownSince = now
 	}
-	uncheckedTime := now.Sub(cmp.Or(s.purgeCheckedAt, now))
-	s.purgeCheckedAt = now
-	if s.releasedBytes.Load() == 0 || now.IsZero() {
-		return false
+	s.purgeCheckedAt = cmp.Or(s.purgeCheckedAt, now)
+	s.awaitsPurge = s.awaitsPurge || (s.releasedBytes.Load() > 0 && !now.IsZero() && l.hasReachedPurgeWindow(s, now))
+	if !s.awaitsPurge {
+		s.purgeCheckedAt = now
 	}
+	return s.awaitsPurge
+}
+
+// hasReachedPurgeWindow reports whether s is in its window, or one has ended since s.purgeCheckedAt.
+func (l *Log) hasReachedPurgeWindow(s *segment, now time.Time) bool {
 	// The directory's ID keeps the members of a group from compacting at the same time.
 	fraction := float64((l.manifest.directoryID+uint64(s.number))*goldenRatioMultiplier) / (1 << 64)
 	offset := time.Duration(fraction * float64(purgePeriod))
 	phase := time.Duration(now.Add(offset).UnixNano()) % purgePeriod
 	isInWindow := phase < purgeWindow && now.Sub(s.knownSince) >= minPurgeAge
-	hasMissedWindow := uncheckedTime > (phase+purgePeriod-purgeWindow)%purgePeriod // the time since the last window's end
-	s.awaitsPurge = s.awaitsPurge || isInWindow || hasMissedWindow
-	return s.awaitsPurge
+	hasMissedWindow := now.Sub(s.purgeCheckedAt) > (phase+purgePeriod-purgeWindow)%purgePeriod // the time since the last window's end
+	return isInWindow || hasMissedWindow
 }
 
-// estimateLastPurgeCheck takes the last write to any segment for the end of the previous run.
+func encodePurgeTime(at time.Time) []byte {
+	data := byteOrder.AppendUint64(byteOrder.AppendUint32(nil, purgeFormatVersion), uint64(at.Unix()))
+	return byteOrder.AppendUint32(data, computeChecksum(data))
+}
+
+// readPurgeTime returns the zero time if the file is missing or damaged.
+func (l *Log) readPurgeTime() time.Time {
+	data, _ := l.ReadSideFile(purgeFileName)
+	if len(data) != len(encodePurgeTime(time.Time{})) {
+		return time.Time{}
+	}
+	if at := time.Unix(int64(byteOrder.Uint64(data[4:])), 0); bytes.Equal(data, encodePurgeTime(at)) {
+		return at
+	}
+	return time.Time{}
+}
+
+// savePurgeTime saves the earliest purgeCheckedAt once that has changed by purgeSaveInterval.
+// The caller holds manifestMutex, or is Start.
+func (l *Log) savePurgeTime() {
+	earliest := l.getWallTime()
+	for _, s := range *l.segments.Load() {
+		if !s.purgeCheckedAt.IsZero() && s.purgeCheckedAt.Before(earliest) {
+			earliest = s.purgeCheckedAt
+		}
+	}
+	if earliest.Sub(l.savedPurgeTime).Abs() < purgeSaveInterval || l.head.verifyLink() != nil {
+		return
+	}
+	l.savedPurgeTime = earliest
+	// A failure, as on a full disk, leaves an earlier time or none.
+	_ = l.SaveSideFile(purgeFileName, encodePurgeTime(earliest))
+}
+
+// estimateLastPurgeCheck takes the saved time, or the last write to any segment if that is earlier.
 func (l *Log) estimateLastPurgeCheck() {
 	var modifiedAt time.Time
 	for _, s := range *l.segments.Load() {
@@ -52,8 +101,15 @@ func (l *Log) estimateLastPurgeCheck() {
 			}
 		}
 	}
+	if l.options.Now != nil {
+		l.savedPurgeTime = l.readPurgeTime()
+	}
+	checkedAt := modifiedAt
+	if !l.savedPurgeTime.IsZero() && (modifiedAt.IsZero() || l.savedPurgeTime.Before(modifiedAt)) {
+		checkedAt = l.savedPurgeTime
+	}
 	for _, s := range *l.segments.Load() {
-		s.purgeCheckedAt = modifiedAt
+		s.purgeCheckedAt = checkedAt
 	}
 }
 

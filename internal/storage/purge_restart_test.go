@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/storage"
 )
 
@@ -38,22 +37,58 @@ func runLog(t *testing.T, directory string, now time.Time, use func(l *storage.L
 	}
 }
 
-// What remains of 0.6 listed-12: the server appends, and restarts before it has compacted the segment.
+// writeErasedValue returns a directory whose last entry is to be released.
+func writeErasedValue(t *testing.T, now time.Time) (directory string) {
+	directory = t.TempDir()
+	runLog(t, directory, now, func(l *storage.Log, _ storage.Location) {
+		l.Append(storage.Entry{Kind: storage.KindValue}, storage.Payload{Value: make([]byte, 10_000)})
+		l.Append(storage.Entry{Kind: storage.KindValue}, storage.Payload{Value: []byte("erased")})
+	})
+	return directory
+}
+
+// 0.6 listed-12: the server appends, and restarts before it has compacted the segment.
 func TestPurgeThatAnOutageHasMissedStaysDueAfterARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "listed-12", "no compaction is due after start 2", func(t *testing.T) {
-		directory, now := t.TempDir(), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-		runLog(t, directory, now, func(l *storage.Log, _ storage.Location) {
-			l.Append(storage.Entry{Kind: storage.KindValue}, storage.Payload{Value: make([]byte, 10_000)})
-			l.Append(storage.Entry{Kind: storage.KindValue}, storage.Payload{Value: []byte("erased")})
+	for name, changeFile := range map[string]func(path string) error{
+		"with its file":       func(string) error { return nil },
+		"from release 0.6.0":  os.RemoveAll,
+		"with a damaged file": func(path string) error { return os.WriteFile(path, []byte("0123456789abcdef"), 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+			directory := writeErasedValue(t, now)
+			if err := changeFile(filepath.Join(directory, "PURGED")); err != nil {
+				t.Fatal(err)
+			}
+			for startNumber := 1; startNumber <= 3; startNumber++ {
+				runLog(t, directory, now.Add(storage.PurgeDeadline), func(l *storage.Log, erased storage.Location) {
+					l.Release(erased)
+					if !l.NeedsMaintenance() {
+						t.Fatalf("no compaction is due after start %d, although the purge deadline has passed", startNumber)
+					}
+					l.Append(storage.Entry{Kind: storage.KindCommit}, storage.Payload{})
+					if startNumber == 2 {
+						if err := l.Maintain(0); err != nil { // It seals the segment, but does not compact it.
+							t.Fatal(err)
+						}
+					}
+				})
+			}
 		})
-		for startNumber := 1; startNumber <= 2; startNumber++ {
-			runLog(t, directory, now.Add(storage.PurgeDeadline), func(l *storage.Log, erased storage.Location) {
-				l.Release(erased)
-				if !l.NeedsMaintenance() {
-					t.Fatalf("no compaction is due after start %d, although the purge deadline has passed", startNumber)
-				}
-				l.Append(storage.Entry{Kind: storage.KindCommit}, storage.Payload{})
-			})
+	}
+}
+
+func TestRestartRepeatsNoWindowThatFoundNothingToPurge(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	directory := writeErasedValue(t, now)
+	runLog(t, directory, now.Add(storage.PurgeDeadline), func(l *storage.Log, _ storage.Location) {
+		if err := errors.Join(l.Maintain(0), l.Maintain(0)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	runLog(t, directory, now.Add(storage.PurgeDeadline), func(l *storage.Log, erased storage.Location) {
+		if l.Release(erased); l.NeedsMaintenance() {
+			t.Error("a compaction is due before the segment's next window")
 		}
 	})
 }
