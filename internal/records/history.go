@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/history"
@@ -198,6 +199,14 @@ func (s *Store) openArchivedVersion(
 	}
 	if err := s.checkDepartures(record, archived, rules.loadDepartures); err != nil {
 		return Record{}, err
+	}
+	if len(erasures.Patients) > 0 && !slices.Contains(archived.ErasureDigests, erasures.digest) {
+		// An erasure also covers the charts that its patient has left, which the list does not name.
+		if err := s.checkFollowsDepartures(record, archived, rules.loadDepartures); errors.Is(err, errDeparted) {
+			return Record{}, errMayBeErased
+		} else if err != nil {
+			return Record{}, err
+		}
 	}
 	return record, nil
 }
