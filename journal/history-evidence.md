@@ -10,6 +10,7 @@
 | A value is not kept | Every listed agent has answered, or an archive says that it is erased. |
 | A version is `replaced` | Its writer never tried to store it. Otherwise the writer sets `IsOriginal` beside `IsReplaced`, and the journals record an original. |
 | A version precedes the client's | A chain of proven links leads to it, from the current version or from one since whose time the coverage has no gap. The time before `Since` is not covered. |
+| A version's time compares with a gap | A running archive has [bounded it](bugs/wrong-server-clocks-misdated-a-version.md) by its own time. |
 | A version is to be reverted | The servers' time is at or after `--since`. An archive's time of confirmation is only an upper bound. |
 
 Requiring coverage everywhere would refuse every list that is older than the retention. Requiring links everywhere would refuse a plain `put`, which names no base.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ const (
 	ReadsByClient Index = 'r'
 	// AnnouncementsByClient lists the records for which a client has offered a patch to other writers.
 	AnnouncementsByClient Index = 'a'
-	// AnnouncementsOfAllClients has the same events under the subject "". An archive of release 0.6.0 has none.
+	// AnnouncementsOfAllClients has the subject "", which selects every subject of AnnouncementsByClient. It is not stored.
 	AnnouncementsOfAllClients Index = 'n'
 	// WritesByClient also has the subject "", for the versions without a verified sender.
 	WritesByClient Index = 'w'
@@ -70,6 +71,13 @@ type Activity struct {
 	// Covered and IsCurrent are as in a Page, for all that the query selects. Only the first answer has them.
 	Covered   []Interval `json:"covered"`
 	IsCurrent bool       `json:"is_current"`
+	// ListsAllAnnouncements is false for an agent of release 0.6.0, which finds no event of AnnouncementsOfAllClients.
+	ListsAllAnnouncements bool `json:"lists_all_announcements"`
+}
+
+// supportsQuery reports whether the agent that has sent a knows every index of query.
+func (a *Activity) supportsQuery(query ActivityQuery) bool {
+	return a.ListsAllAnnouncements || !slices.Contains(query.Subjects, Subject{Index: AnnouncementsOfAllClients})
 }
 
 // ListActivity returns the events of all archives that answer, by time, and the periods since query.Since that none covers.
@@ -82,6 +90,9 @@ func (c Client) ListActivity(ctx context.Context, query ActivityQuery) (events [
 		if activity == nil {
 			err = errors.Join(err, agentErr)
 			continue
+		}
+		if !activity.supportsQuery(query) {
+			return nil, nil, fmt.Errorf("repair agent %s cannot list the announcements of all clients; upgrade it first", agent.ID)
 		}
 		hasAnswer = true
 		if !activity.agreesWithClock(calledAt, time.Now()) {

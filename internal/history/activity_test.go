@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 )
@@ -23,6 +24,19 @@ func TestCoverageOnAnotherClockCountsForNothing(t *testing.T) {
 		activity := Activity{Covered: []Interval{{To: now.Add(offset)}}, IsCurrent: true}
 		if agrees := activity.agreesWithClock(now, now); agrees != expected {
 			t.Errorf("agreesWithClock is %t at an offset of %v, expected %t", agrees, offset, expected)
+		}
+	}
+}
+
+// 0.6 listed-8
+func TestAnswerOfTheFirstReleaseProvesNoAbsenceOfAnnouncements(t *testing.T) {
+	var activity Activity
+	if err := json.Unmarshal([]byte(`{"events":null,"covered":null,"is_current":true}`), &activity); err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range map[Index]bool{WritesByClient: true, AnnouncementsOfAllClients: false} {
+		if isSupported := activity.supportsQuery(ActivityQuery{Subjects: []Subject{{Index: index}}}); isSupported != expected {
+			t.Errorf("supportsQuery is %t for the index %c, expected %t", isSupported, index, expected)
 		}
 	}
 }

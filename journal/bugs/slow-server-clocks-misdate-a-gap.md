@@ -9,5 +9,5 @@
   If the host's clock is then corrected, the archive forgets its difference.
 - **Test:** `TestMinorityOfSlowClocksDoesNotSetTheArchivesTime` and `TestGapContainsItsWritesByEveryClock` in internal/history/archive
 - **Cost:** While the host or b+1 servers are ahead, history is incomplete for that long after a gap. An archive with a wrong clock opens only once a group has a write quorum. The stored coverage has a further field, which cde44df9 ignores.
-- **What remains:** The archive measures one random group a minute. It cannot see a step that is undone between two measurements, or while it is stopped.
+- **What remains:** The archive measures one random group a minute. A step that is undone between two measurements is [handled for each version](wrong-server-clocks-misdated-a-version.md).
 - **Failed attempts:** A widened gap first swallowed the archive's first covered period, and so was no longer reported. The script of 0.6 archive-16 showed that.

@@ -29,6 +29,9 @@ func encodeActivityDay(at time.Time) []byte {
 }
 
 func encodeActivityPrefix(at time.Time, subject history.Subject) []byte {
+	if subject.Index == history.AnnouncementsOfAllClients {
+		return append(encodeActivityDay(at), byte(history.AnnouncementsByClient))
+	}
 	return append(append(encodeActivityDay(at), byte(subject.Index), byte(len(subject.Name))), subject.Name...)
 }
 
@@ -37,18 +40,15 @@ func (d database) addEvents(events []history.Event) error {
 	defer batch.Close()
 	for _, event := range events {
 		subject := history.Subject{Index: event.Index, Name: event.ClientID}
-		switch event.Index {
-		case history.ReadsOfRecord:
+		if event.Index == history.ReadsOfRecord {
 			subject.Name = event.Record.String()
-		case history.AnnouncementsOfAllClients:
-			subject.Name = ""
 		}
 		key := binary.BigEndian.AppendUint64(encodeActivityPrefix(event.Time, subject), uint64(event.Time.UnixNano()))
 		key = append(key, event.Record[:]...)
 		switch event.Index {
 		case history.WritesByClient:
 			key = appendETag(key, event.ETag)
-		case history.ReadsOfRecord, history.AnnouncementsOfAllClients:
+		case history.ReadsOfRecord:
 			key = append(key, event.ClientID...)
 		}
 		_ = batch.Set(key, nil, nil) // Only an indexed batch can fail.
@@ -56,13 +56,19 @@ func (d database) addEvents(events []history.Event) error {
 	return batch.Commit(pebble.NoSync)
 }
 
+// decodeEvent takes the part of a key that follows the result of encodeActivityPrefix.
 func decodeEvent(subject history.Subject, suffix []byte) history.Event {
+	if subject.Index == history.AnnouncementsOfAllClients {
+		nameEnd := 1 + int(suffix[0])
+		subject.Name = string(suffix[1:nameEnd])
+		suffix = suffix[nameEnd:]
+	}
 	event := history.Event{Index: subject.Index, ClientID: subject.Name, Record: wire.RecordID(suffix[8:])}
 	event.Time = time.Unix(0, int64(binary.BigEndian.Uint64(suffix))).UTC()
 	switch rest := suffix[8+len(event.Record):]; subject.Index {
 	case history.WritesByClient:
 		event.ETag = decodeETag(rest)
-	case history.ReadsOfRecord, history.AnnouncementsOfAllClients:
+	case history.ReadsOfRecord:
 		event.ClientID = string(rest)
 	}
 	return event

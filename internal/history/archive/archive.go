@@ -221,13 +221,16 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 	for index := range page.Entries {
 		entry := &page.Entries[index]
 		if entry.Event != wire.EventRead && entry.Event != wire.EventAnnouncement {
-			facts := a.tally.addReport(clusterMap, report{serverID, *entry, source.getLastCheckpoint().moment})
+			r := report{serverID, *entry, source.getLastCheckpoint().moment}
+			a.boundReportTime(&r, now)
+			facts := a.tally.addReport(clusterMap, r)
 			confirmed = append(confirmed, facts...)
 			events = appendWriteEvent(events, facts, now)
 		} else if a.tally.addAccessReport(clusterMap, serverID, entry, now) {
 			events = appendAccessEvents(events, access{entry.Event, entry.Record, entry.ClientID}, now)
 		}
 	}
+	confirmed = slices.DeleteFunc(confirmed, a.isTimeStored)
 	if err := errors.Join(a.database.addFacts(confirmed, now), a.database.addEvents(events)); err != nil {
 		a.health.stopArchive(err) // The tally never repeats a fact, so no later checkpoint may be saved.
 		return
@@ -254,7 +257,7 @@ func appendWriteEvent(events []history.Event, facts []confirmation, now time.Tim
 func appendAccessEvents(events []history.Event, a access, now time.Time) []history.Event {
 	indexes := []history.Index{history.ReadsByClient, history.ReadsOfRecord}
 	if a.event == wire.EventAnnouncement {
-		indexes = []history.Index{history.AnnouncementsByClient, history.AnnouncementsOfAllClients}
+		indexes = []history.Index{history.AnnouncementsByClient}
 	}
 	for _, index := range indexes {
 		events = append(events, history.Event{Index: index, Time: now, ClientID: a.clientID, Record: a.record})

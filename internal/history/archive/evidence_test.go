@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -100,5 +101,31 @@ func TestAnnouncementsOfAllClientsAreListed(t *testing.T) {
 	g.check(err)
 	if events := activity.Events; len(events) != 1 || events[0].ClientID != "ward" || events[0].Record != testRecord {
 		t.Errorf("the announcements are %+v, expected one of ward", events)
+	}
+}
+
+// 0.6 listed-8
+func TestAnnouncementsThatTheFirstReleaseHasStoredAreListedForAllClients(t *testing.T) {
+	g := newTestGroup(t)
+	a := g.openArchive()
+	var expected []history.Event
+	for index := range maxActivityEventCount + 1 {
+		clientID := []string{"ward", "pharmacy"}[index*2/(maxActivityEventCount+1)]
+		event := history.Event{Index: history.AnnouncementsByClient, Time: a.getTime(), ClientID: clientID}
+		event.Record = wire.RecordID{byte(index >> 8), byte(index)}
+		g.check(a.database.addEvents([]history.Event{event}))
+		event.Index = history.AnnouncementsOfAllClients
+		expected = append(expected, event)
+	}
+	var events []history.Event
+	for query := (&history.ActivityQuery{Subjects: []history.Subject{{Index: history.AnnouncementsOfAllClients}}}); query != nil; {
+		activity, err := a.ListActivity(getExpiredContext(), *query)
+		g.check(err)
+		events = append(events, activity.Events...)
+		query = activity.Next
+	}
+	slices.SortFunc(events, func(a, b history.Event) int { return a.Record.Compare(b.Record) })
+	if !slices.Equal(events, expected) {
+		t.Errorf("%d announcements are listed, expected exactly the %d stored ones", len(events), len(expected))
 	}
 }

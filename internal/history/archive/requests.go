@@ -123,6 +123,7 @@ func (a *Archive) ListActivity(ctx context.Context, query history.ActivityQuery)
 	activity, err := a.database.readActivity(query, a.findFirstDay(query.Since), a.getTime())
 	activity.Covered = covered
 	activity.IsCurrent = isCurrent
+	activity.ListsAllAnnouncements = true
 	return activity, err
 }
 

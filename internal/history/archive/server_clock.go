@@ -45,6 +45,13 @@ func (c *serverClock) getTime() (at time.Time, isCurrent bool) {
 	return now.Round(0).Add(c.offset).UTC(), true
 }
 
+// agreesWithHost reports whether the last measurement has confirmed the host's clock.
+func (c *serverClock) agreesWithHost() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.offset == 0
+}
+
 // measurement has offsets from the host's wall clock.
 type measurement struct {
 	// offset is the median. b+1 members are at or below lowOffset, and as many at or above highOffset.
