@@ -44,6 +44,8 @@ type Departure struct {
 // Departures is the content of one chart's record.
 type Departures struct {
 	Lists map[string]Departure // by key
+	// EditedLists has the chart's other lists that clients had written, without Patients. They restrict only revert.
+	EditedLists map[string]Departure
 }
 
 // ConvertToStored implements bulk.StoredState.

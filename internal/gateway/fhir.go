@@ -122,7 +122,7 @@ func (h *handler) renderList(
 
 // patientStatus is what a chart's Patient says about one of its lists.
 type patientStatus struct {
-	isImported bool // the Patient names the list, which is then no answer unless it exists
+	isImported bool // the Patient names the list, or its chart is erased; the list is then no answer unless it exists
 	// sourcesWithoutType is the result of fhirimport.ListSourcesWithoutType.
 	sourcesWithoutType []string
 }
@@ -154,6 +154,12 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool
 		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
 		status.isImported = chart.HasListType(metadata.ListTypes, name.Type)
 		hasPatient := metadata.Exists && chart.HasEntries(value)
+		if err == nil && hasPatient && !status.isImported { // A blind write of release 0.6.0 removes the list types.
+			readList := func(needsList func(records.Metadata) bool) (records.Metadata, []byte, error) {
+				return h.store.ReadIfNeeded(ctx, records.ErasuresKey, limit, needsList)
+			}
+			status.isImported, err = h.erasures.isChartErased(chart.ParsePatientID(key), readList)
+		}
 		switch {
 		case err != nil || (hasPatient && !readsSources):
 			return err

@@ -31,6 +31,7 @@ type handler struct {
 	copyCount   int // see countWriteCopies
 	connections *connectionlimit.Limit
 	writeQueues writeQueues
+	erasures    erasureCache
 
 	watchCount    atomic.Int32
 	untilShutdown context.Context // ends the waits of watches

@@ -34,6 +34,9 @@ type Erasure struct {
 	Below  wire.Version  `json:"below"`
 	// KeepsLaterVersions spares each version above Below that has a Commit from the record's current generation.
 	KeepsLaterVersions bool `json:"keeps_later_versions,omitempty"`
+	// Generation, unless nil, is the earlier generation that Below is from. KeepsLaterVersions then spares each version
+	// above Below that has a Commit from that generation on, and every version that has one from the current generation.
+	Generation *uint64 `json:"generation,omitempty"`
 }
 
 // Entry is what b+1 members of a record's group have reported about one ETag.

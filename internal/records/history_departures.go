@@ -1,10 +1,13 @@
 package records
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
@@ -28,24 +31,32 @@ var errDeparted = fmt.Errorf("%w for this caller: it may be about a patient who 
 	ErrVersionNotKept)
 
 // departureLoader returns the same result at each call, so all its calls have the same chartID.
-type departureLoader func(chartID string) (erasurelist.Departures, error)
+type departureLoader func(chartID string) (chartDepartures, error)
+
+// chartDepartures is the content of a chart's current record.
+type chartDepartures struct {
+	erasurelist.Departures
+	// checkNoneIsLost returns errDeparted if a recovery may have lost a departure. It asks the archives at most once.
+	checkNoneIsLost func() error
+}
 
 func (s *Store) newDepartureLoader(ctx context.Context, limit *MemoryLimit) departureLoader {
 	var once sync.Once
-	var departures erasurelist.Departures
+	var departures chartDepartures
 	var err error
-	return func(chartID string) (erasurelist.Departures, error) {
+	return func(chartID string) (chartDepartures, error) {
 		once.Do(func() { departures, err = s.readDepartures(ctx, chartID, limit) })
 		return departures, err
 	}
 }
 
 // readDepartures returns errDeparted for a damaged record, which may have named any version.
-func (s *Store) readDepartures(ctx context.Context, chartID string, limit *MemoryLimit) (departures erasurelist.Departures, err error) {
+func (s *Store) readDepartures(ctx context.Context, chartID string, limit *MemoryLimit) (departures chartDepartures, err error) {
 	record, err := s.ReadWithLimit(ctx, FormatDeparturesKey(chartID), limit)
 	if errors.Is(err, ErrUndecryptable) {
 		return departures, errDeparted
 	}
+	departures.checkNoneIsLost = sync.OnceValue(func() error { return s.checkLostDepartures(ctx, FormatDeparturesKey(chartID), record) })
 	if err != nil || !record.Exists() {
 		return departures, err
 	}
@@ -53,6 +64,28 @@ func (s *Store) readDepartures(ctx context.Context, chartID string, limit *Memor
 		return departures, errDeparted
 	}
 	return departures, nil
+}
+
+// checkLostDepartures returns errDeparted unless current, the record with key, is the last that the archives know from before a recovery.
+func (s *Store) checkLostDepartures(ctx context.Context, key string, current Record) error {
+	archived, err := ListArchivedVersions(ctx, s.GetArchiveClient(), s.keyring, key)
+	generation := s.getKeyGeneration(key)
+	earlier := slices.DeleteFunc(archived.Versions, func(version ArchivedVersion) bool {
+		return !version.IsCommitted || version.CommitEpoch >= generation
+	})
+	if err != nil || len(earlier) == 0 {
+		return err
+	}
+	// Of the versions with the same epoch, MaxFunc returns the first, which is the highest.
+	last := slices.MaxFunc(earlier, func(a, b ArchivedVersion) int { return cmp.Compare(a.CommitEpoch, b.CommitEpoch) })
+	if last.ETag == current.Version.ETag() || (last.Plaintext != nil && bytes.Equal(last.Plaintext.Value, current.Value)) {
+		return nil
+	}
+	return errDeparted
+}
+
+func (s *Store) getKeyGeneration(key string) uint64 {
+	return s.coordinator.Map().Recovery.GetGeneration(s.keyring.GetRecordID(key))
 }
 
 // checkDepartures is checkFollowsDepartures for every caller but the administrator.
@@ -63,11 +96,19 @@ func (s *Store) checkDepartures(record Record, archived history.Entry, loadDepar
 	return s.checkFollowsDepartures(record, archived, loadDepartures)
 }
 
-// MayPrecedeDeparture reports whether a client's history withholds record, which is a result of ReadArchivedVersion.
+// MayPrecedeDeparture reports whether record, a result of ReadArchivedVersion, may be about a patient who has left its chart.
 // commitEpoch is that of its HistoryEntry, which has EffectApplied.
 func (s *Store) MayPrecedeDeparture(ctx context.Context, record Record, commitEpoch uint64) (bool, error) {
 	archived := history.Entry{ETag: record.Version.ETag(), IsCommitted: true, CommitEpoch: commitEpoch}
-	err := s.checkFollowsDepartures(record, archived, s.newDepartureLoader(ctx, nil))
+	loadDepartures := s.newDepartureLoader(ctx, nil)
+	err := s.checkFollowsDepartures(record, archived, loadDepartures)
+	if err == nil {
+		err = s.checkFollowsDepartures(record, archived, func(chartID string) (chartDepartures, error) {
+			departures, err := loadDepartures(chartID)
+			departures.Lists = departures.EditedLists
+			return departures, err
+		})
+	}
 	if errors.Is(err, errDeparted) {
 		return true, nil
 	}
@@ -81,6 +122,9 @@ func (s *Store) checkFollowsDepartures(record Record, archived history.Entry, lo
 		return nil
 	}
 	departures, err := loadDepartures(chartID)
+	if err == nil && archived.CommitEpoch < s.getKeyGeneration(FormatDeparturesKey(chartID)) {
+		err = departures.checkNoneIsLost()
+	}
 	departure, hasDeparture := departures.Lists[record.Key]
 	if err != nil || !hasDeparture {
 		return err

@@ -127,3 +127,20 @@ func TestErasureKeepsTheNewHistoryOfAnotherPendingKey(t *testing.T) {
 		t.Errorf("the other key has %d earlier values, expected 1", count)
 	}
 }
+
+// s2ops-17
+func TestRevertReturnsNoClientsEntryFromBeforeADeparture(t *testing.T) {
+	const key = "Patient/3/Observation"
+	c, f := startArchivedCluster(t)
+	bundleDirectory := filepath.Join(t.TempDir(), "stolen")
+	c.cli.requireExit(0, "bundle", "client", "--id", "stolen", "--site", f.cluster.Servers[0].Site, "--dir", bundleDirectory)
+	c.importMisfiledCondition("first")
+	f.putArchivedValue(key, `{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Observation","id":"o"}}]}`)
+	since := time.Now().Format(time.RFC3339Nano)
+	commandLine{t, filepath.Join(bundleDirectory, "client.toml")}.requireExit(0, "delete", key)
+	f.readWholeHistory(key)
+	c.cli.requireExit(0, "cert", "revoke", "stolen")
+	c.cli.requireExit(0, "import", "undo", "south-1")
+	requireSubstrings(t, c.cli.requireExit(6, "revert", "--client", "stolen", "--since", since).stdout, "a patient has left the chart")
+	c.cli.requireExit(3, "get", key)
+}

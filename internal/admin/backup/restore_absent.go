@@ -38,7 +38,7 @@ func (s *stateRestorer) restoreValue(ctx context.Context, record bulk.Record, ov
 // createRecord writes record if the cluster has no version of it. After register.ErrOutcomeUnknown,
 // or if it returns neither true nor an error, the caller must compare the records.
 func (r *recordRestorer) createRecord(ctx context.Context, record bulk.Record, overwrite bool) (isCreated bool, err error) {
-	if isReassigned, err := r.guard.IsReassigned(ctx, record.Key); isReassigned || err != nil {
+	if isReassigned, err := r.guard.IsReassigned(ctx, record.Key, true); isReassigned || err != nil {
 		return false, err
 	}
 	hasUnprovenLists := chart.IsPatientKey(record.Key) && len(r.guard.ListUnprovenLists(record.Key)) > 0

@@ -42,7 +42,7 @@ func (s *stateRestorer) prepareErasures(ctx context.Context) error {
 func (s *stateRestorer) describeBackup() erasure.Backup {
 	return erasure.Backup{
 		ClusterID: s.source.Summary.ClusterID, StartedAt: s.source.Summary.StartedAt.UnixMicro(),
-		Erasures: s.source.erasures, LogPath: s.restorer.SourceLogPath,
+		Erasures: s.source.erasures, LogPath: s.restorer.SourceLogPath, HasSelection: !s.options.selectsState(),
 	}
 }
 

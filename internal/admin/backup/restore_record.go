@@ -80,10 +80,13 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		difference := Difference{Key: record.Key, Reason: "undecryptable", IsReplaced: overwrite}
 		result, err = comparison{Difference: difference, needsWrite: overwrite}, nil
 	}
+	if err == nil && hasSameValue(current, record) && r.guard.PrecedesReturn(record.Key) { // The recovery may have lost a later version.
+		return r.skipRecord(ctx, current, record, true)
+	}
 	dropsMarks := result.isOlderCopy && current.IsIncomplete() // also if the values are equal
 	if err == nil && (result.IsReplaced || dropsMarks) {
 		var isReassigned bool
-		if isReassigned, err = r.guard.IsReassigned(ctx, record.Key); isReassigned {
+		if isReassigned, err = r.guard.IsReassigned(ctx, record.Key, result.isOutdated); isReassigned {
 			return r.skipRecord(ctx, current, record, result.isOutdated)
 		}
 		addsPatient := chart.IsPatientKey(record.Key) && chart.HasEntries(record.Value) && !chart.HasEntries(current.Value)

@@ -74,7 +74,10 @@ type Restore struct {
 // All methods but FinishPart and FinishRestore are called concurrently.
 type LedgerGuard interface {
 	// IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
-	IsReassigned(ctx context.Context, key string) (bool, error)
+	// isOutdated is that of RestoredWrite.
+	IsReassigned(ctx context.Context, key string, isOutdated bool) (bool, error)
+	// PrecedesReturn reports whether the backup's list with key is empty because a patient had left, who has entered the chart again.
+	PrecedesReturn(key string) bool
 	// PrepareSkip precedes the skip of such a record, saved, in place of which the cluster keeps the older record current.
 	// It returns the incomplete marks that current needs. isMarked is false if current must stay as it is.
 	PrepareSkip(ctx context.Context, saved, current envelope.Plaintext) (marks provenance.Provenance, isMarked bool, err error)

@@ -82,12 +82,16 @@ func (e *Eraser) finishArchiveUpdate(ctx context.Context, log erasureLog, update
 // listUnloggedTargets returns the flags of the erasures for which l has no tombstone. Only a tombstone separates
 // erased data from new data, and any client can have added a target to the cluster's list.
 func (l *erasureLog) listUnloggedTargets(erasures bulk.Erasures) (flags []string) {
+	return formatTargets(l.selectUnlogged(erasures))
+}
+
+func (l *erasureLog) selectUnlogged(erasures bulk.Erasures) bulk.Erasures {
 	unlogged := erasures.Merge(bulk.Erasures{})
 	for key := range l.Tombstones {
 		delete(unlogged.Keys, key)
 		delete(unlogged.Patients, erasurelist.ParseChartID(key))
 	}
-	return formatTargets(unlogged)
+	return unlogged
 }
 
 // formatTargets returns the sorted flags of an erase command.
@@ -134,7 +138,11 @@ func (e *Eraser) listArchivedErasures(
 	addErasure := func(key string, below wire.Version, keepsLaterVersions bool) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		erasures = append(erasures, history.Erasure{Record: e.Keyring.GetRecordID(key), Below: below, KeepsLaterVersions: keepsLaterVersions})
+		erasure := history.Erasure{Record: e.Keyring.GetRecordID(key), Below: below, KeepsLaterVersions: keepsLaterVersions}
+		if _, hasTombstone := log.Tombstones[key]; !hasTombstone {
+			erasure.Generation = log.FormerGenerations[key]
+		}
+		erasures = append(erasures, erasure)
 	}
 	var unloggedKeys []string
 	for _, key := range keys {

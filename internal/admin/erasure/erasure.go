@@ -161,9 +161,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 		}
 		remainderErr := e.checkKeptEntries(ctx, state, found.stateKeys)
 		if remainderErr == nil {
-			if err := e.addStateKeys(ctx, &log, state, found); err != nil {
-				return err
-			}
+			remainderErr = e.addStateKeys(ctx, &log, state, found)
 		}
 		// A key that reads as never written may have a failed or lost write, whose value an archive keeps.
 		return cmp.Or(e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys)), remainderErr)

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -30,18 +29,24 @@ func (e *Eraser) findDepartures(ctx context.Context, patients []erasurelist.Sour
 	})
 	var mutex sync.Mutex
 	found := formerLists{departures: map[string]erasurelist.Departure{}, recordKeys: map[string]bool{}}
-	err := e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
-		departures, _, _ := bulk.DecodeState[erasurelist.Departures](current.Plaintext) // A damaged record names no patient.
+	err := e.visitRecords(ctx, keys, func(ctx context.Context, key string, current records.Record) error {
+		stored, _, _ := bulk.DecodeState[erasurelist.Departures](current.Plaintext) // A damaged record names no patient.
+		lost, err := e.listLostDepartures(ctx, key)
 		mutex.Lock()
 		defer mutex.Unlock()
-		for listKey, departure := range departures.Lists {
-			departure.Patients = slices.DeleteFunc(departure.Patients, isOther)
-			if len(departure.Patients) > 0 {
+		for index, departures := range append([]erasurelist.Departures{stored}, lost...) {
+			for listKey, departure := range departures.Lists {
+				departure.Patients = slices.DeleteFunc(departure.Patients, isOther)
+				if _, hasLater := found.departures[listKey]; len(departure.Patients) == 0 || hasLater {
+					continue
+				}
 				found.departures[listKey] = departure
-				found.recordKeys[key] = true
+				if index == 0 {
+					found.recordKeys[key] = true
+				}
 			}
 		}
-		return nil
+		return err
 	})
 	return found, err
 }
@@ -72,12 +77,7 @@ func (e *Eraser) checkKeptEntries(ctx context.Context, state bulk.ErasedState, s
 	}
 	maps.DeleteFunc(found.departures, func(_ string, departure erasurelist.Departure) bool { return !departure.KeepsEntries })
 	return e.visitRecords(ctx, slices.Sorted(maps.Keys(found.departures)), func(_ context.Context, key string, current records.Record) error {
-		isOfSource := func(entry *fhir.Entry) bool {
-			return slices.ContainsFunc(found.departures[key].Patients, func(patient erasurelist.SourcePatient) bool {
-				return patient.Source == entry.GetSourceName()
-			})
-		}
-		if bundle := fhir.ParseBundle(current.Value); bundle != nil && current.IsIncomplete() && slices.ContainsFunc(bundle.Entries, isOfSource) {
+		if current.IsIncomplete() && hasEntryOfSources(current.Value, found.departures[key].Patients) {
 			return errors.New("the patient has left this list, which may still have an edited entry; " +
 				`resolve its conflicts (see "maskstore import conflicts"), and run the command again`)
 		}
@@ -115,17 +115,30 @@ func (e *Eraser) logFormerLists(ctx context.Context, log *erasureLog, keys []str
 	if log.FormerLists == nil {
 		log.FormerLists = map[string]wire.Version{}
 	}
+	if log.FormerGenerations == nil {
+		log.FormerGenerations = map[string]*uint64{}
+	}
 	var mutex sync.Mutex
-	err := e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
+	err := e.visitRecords(ctx, keys, func(ctx context.Context, key string, current records.Record) (err error) {
 		departure, isRecorded := departures[key]
-		first := departure.ETag.ConvertToVersion()
-		hasRestarted := departure.ClusterID != e.ClusterID || current.Version.Less(first) // The versions have begun again since.
-		if !isRecorded || departure.KeepsEntries || hasRestarted {
-			first = current.Version
+		boundary := formerBoundary{first: departure.ETag.ConvertToVersion()}
+		hasRestarted := departure.ClusterID != e.ClusterID || departure.Generation < e.getGeneration(key) // The versions have begun again since.
+		switch {
+		case isRecorded && !departure.KeepsEntries && hasRestarted:
+			boundary, err = e.findFormerBoundary(ctx, key, current, departure)
+		case !isRecorded || departure.KeepsEntries || current.Version.Less(boundary.first):
+			boundary.first = current.Version
+		}
+		if err != nil {
+			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		log.FormerLists[key] = first
+		log.FormerLists[key] = boundary.first
+		delete(log.FormerGenerations, key)
+		if boundary.generation != nil {
+			log.FormerGenerations[key] = boundary.generation
+		}
 		return nil
 	})
 	if err != nil {
@@ -181,7 +194,7 @@ func (e *Eraser) clearDepartures(ctx context.Context, log *erasureLog, erasures 
 	}
 	return e.visitRecords(ctx, usedKeys, func(ctx context.Context, key string, _ records.Record) error {
 		return bulk.UpdateState(ctx, e.newStore(), key, func(departures *erasurelist.Departures) error {
-			departures.Lists = nil
+			*departures = erasurelist.Departures{}
 			return nil
 		})
 	})

@@ -46,10 +46,14 @@ type erasureLog struct {
 	TombstoneEpochs map[string]uint64 `json:"tombstoneEpochs,omitempty"`
 	// FormerLists has the first version of each list without an erased patient who had left its chart.
 	FormerLists map[string]wire.Version `json:"formerLists,omitempty"`
+	// FormerGenerations has the generation of those of FormerLists that a recovery had followed; see history.Erasure.
+	FormerGenerations map[string]*uint64 `json:"formerGenerations,omitempty"`
 	// PendingKeys are the records whose earlier values the archives have yet to destroy.
 	PendingKeys []string `json:"pendingKeys,omitempty"`
 	// FormerClusterIDs are the clusters from which the log was copied.
 	FormerClusterIDs []string `json:"formerClusterIds,omitempty"`
+	// RestoredClusterIDs are the other clusters whose whole backups a restore has begun to write.
+	RestoredClusterIDs []string `json:"restoredClusterIds,omitempty"`
 	// Foreign are the erasures that those clusters have finished. They are unfinished here until a restore adopts them.
 	Foreign bulk.Erasures `json:"foreign,omitzero"`
 	// ForeignFormerKeys are the keys of those clusters' FormerLists.

@@ -57,7 +57,8 @@ func (e *Eraser) repeatErasures(ctx context.Context) (ambiguousKeys []string, er
 		}
 		return e.writeTombstones(ctx, &log, staleKeys)
 	}
-	if _, err = e.destroyData(ctx, &log, log.Erasures, deleteStaleRecords, true); err != nil || e.defersArchives {
+	_, err = e.destroyData(ctx, &log, log.Erasures, deleteStaleRecords, true)
+	if err = cmp.Or(err, e.markErasedPatients(ctx, log.Erasures.Select(bulk.Erasure.IsFinished))); err != nil || e.defersArchives {
 		return nil, err
 	}
 	return ambiguousKeys, e.updateOutdatedArchives(ctx, log)
@@ -73,6 +74,9 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 	}
 	if err == nil {
 		log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures)
+	}
+	if err == nil {
+		err = e.adoptUnloggedErasures(ctx, &log)
 	}
 	if err == nil {
 		_, _, err = e.findStaleKeys(ctx, log) // It dates the tombstones of release 0.6.0.

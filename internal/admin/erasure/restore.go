@@ -31,6 +31,8 @@ type Backup struct {
 	Erasures  bulk.Erasures
 	// LogPath, unless empty, is that of the exported cluster's own log.
 	LogPath string
+	// HasSelection means that the restore writes only some records, and none of import's own.
+	HasSelection bool
 }
 
 // FindSourceLog returns Backup.LogPath for a backup of another cluster, whose secrets are at secretsPath. It returns
@@ -61,6 +63,7 @@ func isSameFile(firstPath, secondPath string) bool {
 }
 
 // ShareErasures adds the erasures of the log and of backup to the cluster's list, unless isDryRun.
+// Those of an unrelated cluster are added only by a whole restore; see ErrForeignErasures.
 // It returns those whose data backup may have.
 func (e *Eraser) ShareErasures(ctx context.Context, backup Backup, isDryRun bool) (bulk.Erasures, error) {
 	log, unlock, err := e.lockLog(ctx)
@@ -72,19 +75,34 @@ func (e *Eraser) ShareErasures(ctx context.Context, backup Backup, isDryRun bool
 	if err != nil {
 		return bulk.Erasures{}, err
 	}
+	store := e.newStore()
+	isUnrelated := backup.ClusterID != e.ClusterID && !log.isSuccessor(backup.ClusterID)
+	store.IsDryRun = isDryRun || (isUnrelated && backup.HasSelection) // That restore only skips the erased records.
+	if isUnrelated && !backup.HasSelection {
+		listed, err := store.ReadErasures(ctx)
+		if err == nil {
+			added := backup.Erasures.Merge(sourceLog.Erasures).SelectAgainst(listed.Merge(log.Erasures), isUnlisted)
+			err = e.checkForeignErasures(ctx, backup, added)
+		}
+		if err == nil && !isDryRun {
+			log.RestoredClusterIDs = append(log.RestoredClusterIDs, backup.ClusterID)
+			err = e.saveLog(log)
+		}
+		if err != nil {
+			return bulk.Erasures{}, err
+		}
+	}
 	log.addForeignLog(sourceLog)
 	if backup.ClusterID == e.ClusterID {
 		log.Erasures = log.Erasures.Merge(backup.Erasures)
 	} else {
 		log.addForeignErasures(backup.Erasures)
 	}
-	store := e.newStore()
-	store.IsDryRun = isDryRun
 	if log.Erasures, err = store.MergeErasures(ctx, log.Erasures); err != nil || log.Erasures.IsEmpty() {
 		return bulk.Erasures{}, err
 	}
 	later := log.Erasures.SelectAfterBackup(backup.Erasures, backup.StartedAt)
-	if isDryRun {
+	if store.IsDryRun {
 		return later, nil
 	}
 	var followedStarts []int64

@@ -248,6 +248,11 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			lookupErr = cmp.Or(lookupErr, err)
 			return isKept
 		},
+		HasRemovedPatient: func() bool {
+			patient, err := b.ReadIfDecryptable(ctx, chart.FormatPatientKey(chart.ParsePatientID(list.Key)))
+			lookupErr = cmp.Or(lookupErr, err)
+			return !patient.Version.IsZero() && !chart.HasEntries(patient.Value)
+		},
 		IsSlotUnused: func(slot wire.Version) bool {
 			isUnused, err := b.Records.IsSlotUnused(ctx, list.Key, slot)
 			lookupErr = cmp.Or(lookupErr, err)

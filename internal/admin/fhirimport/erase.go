@@ -1,6 +1,7 @@
 package fhirimport
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -27,6 +28,7 @@ type chartEraser struct {
 	mutex     sync.Mutex // guards the following
 	listKeys  map[string]bool
 	stateKeys map[string]bool
+	leavers   map[string]map[fhir.SourcePatient]bool // by source, the patients that have left an erased chart
 	// See bulk.ErasedState for the following.
 	boundPatients, formerLists map[string][]erasurelist.SourcePatient
 }
@@ -52,7 +54,7 @@ func (c *Cluster) EraseCharts(
 		boundPatients: map[string][]erasurelist.SourcePatient{}, formerLists: map[string][]erasurelist.SourcePatient{},
 	}
 	registered, err := readSources(ctx, e.store, "")
-	if err != nil {
+	if err = cmp.Or(err, e.findLeavers(ctx)); err != nil {
 		return err
 	}
 	var sources []*sourceEraser
@@ -150,7 +152,8 @@ func (s *sourceEraser) fenceCommand(ctx context.Context) error {
 
 // findShards finds the ledgers and the bindings of the erased charts.
 func (s *sourceEraser) findShards(ctx context.Context) error {
-	return visitShards(ctx, s.store.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
+	unlistedLeavers := maps.Clone(s.leavers[s.name]) // those without a binding
+	err := visitShards(ctx, s.store.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
 		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.name, shard))
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -161,7 +164,8 @@ func (s *sourceEraser) findShards(ctx context.Context) error {
 			}
 		}
 		for patient, binding := range stored.Bindings {
-			if !binding.BelongsToCharts(s.erasures.HasPatient) {
+			delete(unlistedLeavers, patient)
+			if !binding.BelongsToCharts(s.erasures.HasPatient) && !s.isUnboundFromErasedChart(patient, binding) {
 				continue
 			}
 			s.shards.AddShard(shard)
@@ -175,6 +179,50 @@ func (s *sourceEraser) findShards(ctx context.Context) error {
 		}
 		return encodedBytes, err
 	})
+	for patient := range unlistedLeavers {
+		s.formerCharts[patient] = nil
+	}
+	return err
+}
+
+// isUnboundFromErasedChart reports whether patient has no chart, and was last in an erased one.
+func (s *sourceEraser) isUnboundFromErasedChart(patient fhir.SourcePatient, binding identity.Binding) bool {
+	if len(binding.ListHeldCharts()) > 0 {
+		return false
+	}
+	for _, revision := range slices.Backward(binding.History) {
+		if revision.Previous.ChartID != "" {
+			return s.erasures.HasPatient(revision.Previous.ChartID)
+		}
+	}
+	return s.leavers[s.name][patient]
+}
+
+// findLeavers sets e.leavers.
+func (e *chartEraser) findLeavers(ctx context.Context) error {
+	e.leavers = map[string]map[fhir.SourcePatient]bool{}
+	return bulk.RunTasks(ctx, e.store.Options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
+		for chartID := range e.erasures.Patients {
+			err = cmp.Or(err, submit(bulk.Task{Run: func(ctx context.Context) error { return e.addLeavers(ctx, chartID) }}))
+		}
+		return err
+	})
+}
+
+func (e *chartEraser) addLeavers(ctx context.Context, chartID string) error {
+	record, _, err := readStateRecord(ctx, e.store, records.FormatDeparturesKey(chartID))
+	departures, _, _ := bulk.DecodeState[erasurelist.Departures](record.Plaintext) // a damaged record names nobody
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, departure := range departures.Lists {
+		for _, patient := range departure.Patients {
+			if e.leavers[patient.Source] == nil {
+				e.leavers[patient.Source] = map[fhir.SourcePatient]bool{}
+			}
+			e.leavers[patient.Source][fhir.SourcePatient(patient.IDHash)] = true
+		}
+	}
+	return err
 }
 
 func newSourcePatient(source string, patient fhir.SourcePatient) erasurelist.SourcePatient {
@@ -208,6 +256,7 @@ func (s *sourceEraser) findFormerLists(ctx context.Context) error {
 func (s *sourceEraser) eraseShard(ctx context.Context, shard int) (int, error) {
 	return 0, rewriteState(ctx, s.store, formatShardKey(s.name, shard), func(stored *ledgerShard) error {
 		removeErasedCharts(stored, s.erasures)
+		maps.DeleteFunc(stored.Bindings, s.isUnboundFromErasedChart)
 		return nil
 	})
 }

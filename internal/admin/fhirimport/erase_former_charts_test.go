@@ -195,3 +195,55 @@ func TestRestoredLedgerHasNoErasedPatientInTheFormerChart(t *testing.T) {
 		}
 	})
 }
+
+// s2ops-2
+func TestRestoreReturnsNoErasedPatientToTheFormerChartOfTheSameCluster(t *testing.T) {
+	for _, losesDisks := range []bool{false, true} {
+		f := newMisfiledFixture(t)
+		f.movePatient()
+		f.erasePatient()
+		if losesDisks {
+			f.LoseAllRecords()
+		}
+		restorer := &backup.Cluster{Cluster: f.Connection, Ledgers: f.Cluster, ErasureLogPath: f.eraser.LogPath}
+		if _, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{Overwrite: !losesDisks}); !errors.Is(err, backup.ErrOtherPerson) {
+			t.Errorf("error = %v, expected ErrOtherPerson", err)
+		}
+		f.checkCodes(formatKey(2))
+		f.checkCodes(formatListKey(2, patientType))
+	}
+}
+
+// s2ops-6
+func TestEveryRepetitionMarksAnErasedPatient(t *testing.T) {
+	f := newErasureFixture(t)
+	f.erasePatient()
+	unmarked := f.Memory.Records[erasedPatientKey]
+	unmarked.Provenance = nil
+	f.Memory.Records[erasedPatientKey] = unmarked
+	requireNoError(t, f.eraser.RepeatAfterRecovery(t.Context()))
+	f.checkErasedPatientMark()
+}
+
+// s2ops-3
+func TestErasureOfAnUnboundPatientCoversTheFormerChart(t *testing.T) {
+	f := newMisfiledFixture(t)
+	f.movePatient()
+	_, err := f.unbindPatientOfNorth("7")
+	requireNoError(t, err)
+	f.erasePatient()
+	f.checkErased()
+	checkFormerList(t, f.eraser.LogPath)
+}
+
+func TestErasureOfAFormerChartKeepsThePatientWhoWasUnboundLater(t *testing.T) {
+	f := newMisfiledFixture(t)
+	f.movePatient()
+	unbinding, err := f.unbindPatientOfNorth("7")
+	requireNoError(t, err)
+	_, err = f.eraser.Erase(t.Context(), erasure.Request{PatientIDs: []string{"2"}})
+	requireNoError(t, err)
+	_, err = f.undoRun(unbinding.RunID)
+	requireNoError(t, err)
+	f.checkCodes(formatKey(0), "secret-1")
+}

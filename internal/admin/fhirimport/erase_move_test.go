@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,4 +81,32 @@ func TestErasureIsRepeatedForAValueThatSettleHasChosen(t *testing.T) {
 	f.Memory.Records[key] = chosen
 	requireNoError(t, f.eraser.RepeatBeforeResumption(t.Context()))
 	f.checkErased()
+}
+
+// s2ops-15
+func TestUnrelatedClustersErasureBarsNoOwnPatient(t *testing.T) {
+	for _, situation := range []string{"whole backup", "lost disks", "one key"} {
+		t.Run(situation, func(t *testing.T) {
+			f := newErasureFixture(t)
+			f.erasePatient()
+			target, restorer := f.newRestorer(t)
+			options, expected := backup.RestoreOptions{}, erasure.ErrForeignErasures
+			if situation == "lost disks" {
+				target.LoseAllRecords()
+			} else {
+				target.importChartOfA()
+			}
+			if situation == "one key" {
+				options.Keys = []string{formatKey(1)}
+				expected = nil
+			}
+			if _, err := restorer.Restore(t.Context(), f.beginBackup().Finish(), options); !errors.Is(err, expected) {
+				t.Errorf("error = %v, expected %v", err, expected)
+			}
+			_, err := target.importUnderLock(target.newImport("north", formatAllergy("b", 0, "egg")))
+			if codes := target.ListCodes(formatKey(0)); err != nil || !slices.Contains(codes, "egg") {
+				t.Errorf("the own chart has %q, error %v; expected the imported allergy", codes, err)
+			}
+		})
+	}
 }

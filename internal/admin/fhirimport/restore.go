@@ -81,6 +81,7 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 
 		savedReassignments: map[string]int64{},
 		hasErasedEntries:   map[string]bool{},
+		savedMembers:       map[string][]savedMember{},
 	}
 	if err := guard.checkUnfinishedBindingChanges(ctx); err != nil {
 		return guard, err
@@ -106,6 +107,10 @@ type ledgerGuard struct {
 	contradictedCharts sync.Map         // has those of foreignCharts that provably have another person
 	savedReassignments map[string]int64 // the backup's identity.Chart.ReassignedAt by chart ID, unless it is 0
 	hasErasedEntries   map[string]bool  // by the key of a list of the backup; see addErasedLists
+
+	savedMembers    map[string][]savedMember // by chart ID; empty without Overwrite
+	boundCharts     sync.Map                 // has a *boundCharts for the key of each ledger shard that hasLeftChart has read
+	occupancyChecks sync.Map                 // has the memoized call of hasOwnEntries for each chart ID
 
 	evidenceMutex sync.Mutex
 	evidence      map[string]chartEvidence // by chart ID

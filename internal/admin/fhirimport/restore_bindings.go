@@ -81,7 +81,7 @@ type reassignedCharts struct {
 }
 
 // IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
-func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error) {
+func (s *ledgerGuard) IsReassigned(ctx context.Context, key string, isOutdated bool) (bool, error) {
 	chartID := chart.ParsePatientID(key)
 	if chartID == "" {
 		return false, nil
@@ -92,8 +92,13 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string) (bool, error
 	if _, isVacated := s.vacatedCharts.Load(chartID); isVacated && chart.IsPatientKey(key) {
 		return true, nil
 	}
-	if s.precedesReturn(key) {
+	if s.PrecedesReturn(key) {
 		return true, nil
+	}
+	if !isOutdated {
+		if isOccupied, err := s.hasOtherOccupant(ctx, chartID); isOccupied || err != nil {
+			return isOccupied, err
+		}
 	}
 	shard := plan.GetShard(chartID)
 	cache := &s.reassigned[shard]

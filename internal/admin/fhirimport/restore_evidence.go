@@ -32,8 +32,9 @@ type chartEvidence struct {
 	emptiedLists []emptiedList
 	// hasRecentPatient means that such a source may have written the backup's Patient during the export.
 	hasRecentPatient bool
-	// vacatedLists has the provenance of the backup's lists that a departure has left without entries, by key.
-	vacatedLists map[string]provenance.Provenance
+	// vacatedLists has the provenance of the backup's lists that a departure may have left without entries, by key.
+	vacatedLists     map[string]provenance.Provenance
+	hasPatientRecord bool // in the backup
 	// joinedSources have an entry in the surviving Patient record, but none in the backup's.
 	joinedSources []string
 }
@@ -71,11 +72,13 @@ func (s *ledgerGuard) confirmBinding(chartID string) {
 	s.updateEvidence(chartID, func(evidence *chartEvidence) { evidence.hasSameBinding = true })
 }
 
-// addSavedList notes the type of a list of the backup, and whether a departure has emptied it.
+// addSavedList notes the type of a list of the backup, and whether a departure may have emptied it.
 func (s *ledgerGuard) addSavedList(list envelope.Plaintext) {
-	isVacated := getListDepartureTime(list) != 0 && isEmptyList(list)
+	// Release 0.6.0 has left no departure time.
+	isVacated := isEmptyList(list) && !chart.IsPatientKey(list.Key)
 	s.updateEvidence(chart.ParsePatientID(list.Key), func(evidence *chartEvidence) {
 		evidence.savedTypes = chart.AddListType(evidence.savedTypes, path.Base(list.Key))
+		evidence.hasPatientRecord = evidence.hasPatientRecord || chart.IsPatientKey(list.Key)
 		if !isVacated {
 			return
 		}
@@ -98,9 +101,9 @@ func (s *ledgerGuard) addJoinedSources(saved, current envelope.Plaintext) {
 	}
 }
 
-// precedesReturn reports whether a source has emptied the backup's list with key by a departure, and has a patient in
+// PrecedesReturn reports whether a source has emptied the backup's list with key by a departure, and has a patient in
 // the chart again. The surviving Patient record would make that list an answer.
-func (s *ledgerGuard) precedesReturn(key string) bool {
+func (s *ledgerGuard) PrecedesReturn(key string) bool {
 	evidence := s.getEvidence(chart.ParsePatientID(key))
 	return !s.Overwrite && slices.ContainsFunc(evidence.joinedSources, func(source string) bool {
 		return evidence.vacatedLists[key].GetMark(source) != 0
@@ -157,7 +160,7 @@ func (s *ledgerGuard) PrepareSkip(ctx context.Context, saved, current envelope.P
 		return marks, false, nil // This cluster has never had the record.
 	}
 	marks = newMarks(saved)
-	if s.precedesReturn(saved.Key) { // The source's ledger may lack the return too, so its import cannot decide.
+	if s.PrecedesReturn(saved.Key) { // The source's ledger may lack the return too, so its import cannot decide.
 		marks.SetIncomplete(provenance.RestoreOwner, true)
 	}
 	marks.AddIncompleteMarks(newMarks(current))

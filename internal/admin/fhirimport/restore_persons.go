@@ -77,6 +77,7 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			if isShard {
 				s.addSavedCharts(record.Plaintext, hasOverlap)
 			}
+			s.addSavedMembers(record.Plaintext)
 			if len(s.ErasedPatients) > 0 && isLedgerShardKey(record.Key) {
 				s.addErasedLists(record)
 			}
@@ -104,7 +105,7 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 	if err != nil || !s.FollowsRecovery {
 		return err
 	}
-	return s.compareSurvivors(ctx)
+	return cmp.Or(s.findFirstPatients(ctx), s.compareSurvivors(ctx))
 }
 
 // addSavedCharts takes a chart shard of the backup. If a chart has changed its person during the export, each list may be either person's.

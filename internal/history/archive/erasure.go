@@ -92,9 +92,23 @@ func (d database) isExcludedByErasure(id versionID, notBefore time.Time) (bool, 
 	return commit == nil, err
 }
 
+// getBelowGeneration returns the generation of erasure.Below.
+func (d database) getBelowGeneration(erasure history.Erasure) uint64 {
+	if erasure.Generation != nil {
+		return *erasure.Generation
+	}
+	return d.getGeneration(erasure.Record)
+}
+
 // isSpared reports whether erasure leaves the version with etag.
 func (d database) isSpared(erasure history.Erasure, etag wire.Version) (bool, error) {
 	order := bytes.Compare(appendETag(nil, etag), appendETag(nil, erasure.Below))
+	generation := d.getGeneration(erasure.Record)
+	if order != 0 && erasure.KeepsLaterVersions && d.getBelowGeneration(erasure) < generation {
+		commit, err := d.readKey(encodeFactKey(versionID{erasure.Record, etag}, factCommitted))
+		epoch := decodeFactEpoch(commit)
+		return commit != nil && (epoch >= generation || (order > 0 && epoch >= *erasure.Generation)), err
+	}
 	if order <= 0 || !erasure.KeepsLaterVersions {
 		return order == 0, nil
 	}
@@ -103,7 +117,7 @@ func (d database) isSpared(erasure history.Erasure, etag wire.Version) (bool, er
 	if commit == nil || err != nil {
 		return false, err
 	}
-	if generation := d.getGeneration(erasure.Record); len(commit) >= commitFactBytes || generation == 0 {
+	if len(commit) >= commitFactBytes || generation == 0 {
 		return decodeFactEpoch(commit) >= generation, nil
 	}
 	// The Commit is from release 0.6.0. If this archive has applied the tombstone, it has marked every earlier version.
@@ -146,7 +160,7 @@ func (d database) deleteValues(erasure history.Erasure) error {
 	d.erasures.mutex.Lock()
 	defer d.erasures.mutex.Unlock()
 	d.erasures.records[erasure.Record] = true
-	erasedBelow := binary.BigEndian.AppendUint64(appendETag(nil, erasure.Below), d.getGeneration(erasure.Record))
+	erasedBelow := binary.BigEndian.AppendUint64(appendETag(nil, erasure.Below), d.getBelowGeneration(erasure))
 	return errors.Join(
 		d.visitErasedVersions(factTable, erasure, func(id versionID) error {
 			return d.Set(encodeFactKey(id, factErased), []byte{1}, pebble.NoSync)

@@ -95,6 +95,8 @@ type Input struct {
 	IsSlotUnused    func(slot wire.Version) bool // see records.Store.IsSlotUnused
 	// KeepsRemovedPatient is Ledger.KeepsRemovedPatient for the Patient of the list's chart, after the command. It may be nil.
 	KeepsRemovedPatient func() bool
+	// HasRemovedPatient reports whether the Patient list of the list's chart has lost its last entry. It may be nil.
+	HasRemovedPatient func() bool
 }
 
 // Action is what a merge does to an entry.
@@ -285,7 +287,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
 	}
 	m.provenance.SetMark(m.Name, intent.WriteID)
-	if m.IsDeparturePass && m.result.IsChanged {
+	if m.result.IsChanged && (m.IsDeparturePass || m.followsRemovedPatient()) {
 		m.provenance.SetDepartureTime(intent.WriteID)
 	}
 	if m.IsReassigned {

@@ -1,0 +1,271 @@
+package fhirimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/bulktest"
+	"pickett.example/maskstore/internal/admin/commandlock"
+	"pickett.example/maskstore/internal/admin/erasure"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/slowtest"
+)
+
+// recoveryModel adds backups, restores, lost partitions, moves, erasures, late writes and clients' writes to the steps of
+// interleavingModel. Each of the sources' persons has an allergy whenever it has a Patient. D is a client's patient.
+// See journal/vacated-lists.md.
+type recoveryModel struct {
+	*interleavingModel
+	logPath       string
+	backups       []*backup.Backup // of the current cluster, since its last recovery
+	recoveryCount int
+	isSuspended   bool
+	erasedCharts  []int
+	lateKey       string
+	lateWrite     func() error // of a killed command; nil once a fence has decided it
+}
+
+// lateWriteStore discards the model's late write when a fence decides it.
+type lateWriteStore struct {
+	*bulktest.MemoryStore
+	model *recoveryModel
+}
+
+func (s lateWriteStore) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
+	if key == s.model.lateKey {
+		s.model.lateWrite = nil
+	}
+	return s.MemoryStore.FenceRecord(ctx, key)
+}
+
+func (s lateWriteStore) FenceSkippedRecord(ctx context.Context, key string, _ []requesttable.Request) (wire.Version, error) {
+	return s.FenceRecord(ctx, key)
+}
+
+// checkCharts examines what the FHIR API would answer.
+func (m *recoveryModel) checkCharts() {
+	for chartID := 0; chartID < 3 && !m.isSuspended; chartID++ {
+		patient, list := m.Memory.Records[formatListKey(chartID, patientType)], m.Memory.Records[formatKey(chartID)]
+		persons, codes := m.ListCodes(patient.Key), m.listChartCodes(chartID)
+		if slices.ContainsFunc(codes, func(code string) bool { return m.isErased[code[:1]] }) {
+			m.violation = fmt.Sprintf("chart %d has %q, expected no erased person", chartID, codes)
+		}
+		isNamed := chart.HasListType(envelope.FindListTypes(patient.Provenance), allergyType) || slices.Contains(m.erasedCharts, chartID)
+		switch {
+		case list.IsIncomplete() || (!list.Exists() && isNamed):
+		case len(codes) == len(persons) && slices.ContainsFunc(persons, func(person string) bool { return person != "D" }):
+			m.violation = fmt.Sprintf("chart %d has %q without allergies, expected one, or no answer", chartID, persons)
+		case !patient.IsIncomplete() && slices.ContainsFunc(codes, func(code string) bool { return code[0] != codes[0][0] }):
+			m.violation = fmt.Sprintf("chart %d has %q, expected one person's", chartID, codes)
+		}
+	}
+}
+
+func (m *recoveryModel) useNewCluster() {
+	m.testCluster = newNamedCluster(m.t, fmt.Sprint("cluster-", m.random.Uint32()))
+	m.Connection.Keyring = bulktest.GenerateKeyring(m.t)
+	m.Connection.Records = lateWriteStore{m.Memory, m}
+	m.logPath = filepath.Join(m.t.TempDir(), "erasures.json")
+	m.recoveryCount = 0
+	m.lateWrite = nil
+	m.setRecovery(0, false)
+}
+
+// exportBackup reads a random part of the records before duringExport.
+func (m *recoveryModel) exportBackup(duringExport func()) {
+	m.t.Log("export")
+	time.Sleep(time.Millisecond) // This export, like one of release 0.6.0, is ordered with an erasure by its time.
+	header := archive.Header{ClusterID: m.ClusterID, StartedAt: time.Now(), Epoch: m.Store.Map().Epoch}
+	export := bulktest.BeginExport(m.Fixture, m.Cluster, header, backup.OpenBackup)
+	for _, key := range m.selectKeys() {
+		if !isChartShardKey(key) { // Export reads those last.
+			export.AddRecords(key)
+		}
+	}
+	duringExport()
+	m.backups = append(m.backups, export.Finish())
+}
+
+// selectKeys returns about half of the cluster's keys.
+func (m *recoveryModel) selectKeys() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Memory.Records)), func(string) bool { return m.random.IntN(2) == 0 })
+}
+
+// runUntilFinished repeats command until no kill has stopped it.
+func (m *recoveryModel) runUntilFinished(action string, command func() error) (err error) {
+	for err = errKilled; errors.Is(err, errKilled); {
+		_, _, _ = commandlock.Abandon(m.t.Context(), &bulk.StateStore{Cluster: m.Connection}) // There may be no holder.
+		m.runChecked(action, func() (ImportResult, error) {
+			err = command()
+			return ImportResult{}, err
+		})
+	}
+	return err
+}
+
+func (m *recoveryModel) restoreBackup(saved *backup.Backup, options backup.RestoreOptions, sourceLogPath string) error {
+	options.Concurrency = 1
+	restorer := &backup.Cluster{Cluster: m.Connection, Ledgers: m.Cluster, ErasureLogPath: m.logPath, SourceLogPath: sourceLogPath}
+	action := fmt.Sprint("restore ", slices.Index(m.backups, saved), " overwrite=", options.Overwrite, options.Keys, options.Prefixes)
+	return m.runUntilFinished(action, func() error {
+		_, err := restorer.Restore(m.t.Context(), saved, options)
+		intercept := m.Memory.InterceptWrite
+		m.Memory.InterceptWrite = nil
+		m.dropAbsentShards()
+		m.Memory.InterceptWrite = intercept
+		return err
+	})
+}
+
+func (m *recoveryModel) overwriteRecords() {
+	options, chartID := backup.RestoreOptions{Overwrite: true}, m.random.IntN(3)
+	switch m.random.IntN(4) {
+	case 0:
+		options.Keys = []string{formatKey(chartID)}
+	case 1:
+		options.Keys = []string{formatListKey(chartID, patientType)}
+	case 2:
+		options.Prefixes = []string{formatListKey(chartID, "")}
+	}
+	_ = m.restoreBackup(m.backups[m.random.IntN(len(m.backups))], options, "") // It may refuse, or skip records.
+}
+
+// losePartitions follows the runbook for lost disks. The cluster stays suspended if the restore does not end that.
+func (m *recoveryModel) losePartitions() {
+	lostKeys := m.selectKeys()
+	m.t.Log("lose", lostKeys)
+	for _, key := range lostKeys {
+		delete(m.Memory.Records, key)
+		delete(m.Memory.LastSlots, key)
+	}
+	m.lateWrite = nil
+	m.isSuspended = true
+	m.recoveryCount++
+	m.setRecovery(m.recoveryCount, true)
+	if err := m.restoreBackup(m.backups[len(m.backups)-1], backup.RestoreOptions{}, ""); err != nil && !errors.Is(err, backup.ErrMarkedLists) {
+		return
+	}
+	m.counts["recovery"]++
+	m.isSuspended = false
+	m.setRecovery(m.recoveryCount, false)
+	m.backups = nil
+	m.exportBackup(func() {})
+}
+
+func (m *recoveryModel) moveCluster() {
+	m.t.Log("move")
+	sourceLogPath := m.logPath
+	m.useNewCluster()
+	_ = m.restoreBackup(m.backups[len(m.backups)-1], backup.RestoreOptions{}, sourceLogPath) // It may skip records.
+	m.counts["move"]++
+	m.backups = nil
+	m.exportBackup(func() {})
+}
+
+// erasePatient erases a chart of a source's patient, whom the sources' later exports then omit.
+func (m *recoveryModel) erasePatient() {
+	chartID := m.random.IntN(3)
+	patient := m.Memory.Records[formatListKey(chartID, patientType)]
+	persons := m.ListCodes(patient.Key)
+	if len(persons) != 1 || persons[0] == "D" || patient.IsIncomplete() {
+		return
+	}
+	err := m.runUntilFinished(fmt.Sprint("erase ", chartID), func() error {
+		_, err := m.newEraser(m.logPath).Erase(m.t.Context(), erasure.Request{PatientIDs: []string{fmt.Sprint(chartID)}})
+		return err
+	})
+	m.erasedCharts = append(m.erasedCharts, chartID)
+	hasOtherChart := slices.ContainsFunc([]int{0, 1, 2}, func(other int) bool {
+		return slices.ContainsFunc(m.listChartCodes(other), func(code string) bool { return code[:1] == persons[0] })
+	})
+	m.isErased[persons[0]] = err == nil && !hasOtherChart // The operator has to erase that chart too.
+}
+
+// writeAsClient registers D in a chart without entries, and otherwise edits the chart's allergies.
+func (m *recoveryModel) writeAsClient() {
+	chartID := m.random.IntN(3)
+	m.t.Log("client", chartID)
+	if len(m.ListCodes(formatKey(chartID))) > 0 {
+		m.Memory.EditValue(formatKey(chartID), false, func(value []byte) []byte {
+			return []byte(strings.Replace(string(value), `"code"`, fmt.Sprintf(`"x%d":1,"code"`, m.random.Uint32()), 1))
+		})
+	} else if len(m.listChartCodes(chartID)) == 0 && !m.Memory.Records[formatKey(chartID)].IsIncomplete() {
+		m.hasSouth = true // No operator would confirm that another patient is D.
+		m.Memory.EditValue(formatListKey(chartID, patientType), false, func([]byte) []byte {
+			return []byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatPerson(chartID, "D/1920") + `}]}`)
+		})
+	}
+}
+
+// acceptRestoredLedger resolves the conflict without which no patient can leave a chart after a recovery.
+func (m *recoveryModel) acceptRestoredLedger() {
+	isOther := func(conflict merge.Conflict) bool { return conflict.Reason != merge.ReasonRestored }
+	next := m.parseImport("north", m.formatExport("7:0,8:1", true))
+	if m.Memory.Records[registryKey].Exists() {
+		next = next.resolveConflicts(merge.KeepStored, slices.DeleteFunc(m.listOpenConflicts("north"), isOther)...)
+	}
+	next.Concurrency = 1
+	m.runChecked("keep-stored", func() (ImportResult, error) {
+		result, _, err := m.runImport(m.t.Context(), next)
+		return result, err
+	})
+}
+
+func (m *recoveryModel) runFaultStep() {
+	steps := []func(){
+		m.runStep, m.runStep, m.runStep, m.runStep, m.runStep, m.overwriteRecords, m.overwriteRecords, m.losePartitions,
+		m.moveCluster, m.erasePatient, m.writeAsClient, m.acceptRestoredLedger,
+		func() { m.exportBackup(func() {}) }, func() { m.exportBackup(m.runStep) },
+	}
+	hadLateWrite := m.lateWrite != nil
+	steps[m.random.IntN(len(steps))]()
+	if hadLateWrite && m.lateWrite != nil && m.lateWrite() == nil {
+		m.t.Log("late write of", m.lateKey)
+		m.counts["late write"]++
+	}
+	if m.checkCharts(); m.violation != "" {
+		m.t.Fatal(m.violation)
+	}
+}
+
+// TestNoSequenceOfFaultsGivesAWrongChart continues after a failed seed, so that a campaign gives a failure rate.
+func TestNoSequenceOfFaultsGivesAWrongChart(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	counts := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			m := &recoveryModel{interleavingModel: &interleavingModel{
+				historyRunner: &historyRunner{testCluster: &testCluster{t: t}, imports: map[string]testImport{}},
+				random:        rand.New(rand.NewPCG(seed, 0)), hasPatients: true, codes: map[string][]string{}, lastRun: "1", counts: counts,
+				isErased: map[string]bool{},
+			}}
+			m.afterWrite = m.checkCharts
+			m.restore = m.overwriteRecords
+			m.onKill = func(key string, write func() error) { m.lateKey, m.lateWrite = key, write }
+			m.useNewCluster()
+			_, _, err := m.runImport(t.Context(), m.parseImport("north", m.formatExport("7:0,8:1", true)))
+			requireNoError(t, err)
+			m.exportBackup(func() {})
+			for step := 0; step < 8 && !m.isSuspended; step++ {
+				m.runFaultStep()
+			}
+		})
+	}
+	checkStepCounts(t, counts, "import", "unbind", "restore", "erase", "recovery", "move", "kill")
+}

@@ -1,0 +1,123 @@
+package fhirimport
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
+)
+
+// This file keeps a restore from combining the states of a chart from before and after a patient has left it.
+// See journal/vacated-lists.md.
+
+// addSavedMembers notes the bindings of saved if that is a ledger shard of the backup.
+func (s *ledgerGuard) addSavedMembers(saved envelope.Plaintext) {
+	if !s.Overwrite || !isLedgerShardKey(saved.Key) {
+		return
+	}
+	source, _ := bulk.ParseStateKey(saved.Key)
+	shard, _, _ := bulk.DecodeState[ledgerShard](saved) // a damaged shard names nobody
+	for patient, binding := range shard.Bindings {
+		if binding.ChartID != "" {
+			member := savedMember{identity.MemberID{Source: source, Patient: patient}, shard.RunID}
+			s.savedMembers[binding.ChartID] = append(s.savedMembers[binding.ChartID], member)
+		}
+	}
+}
+
+// savedMember is a patient that the backup binds to a chart.
+type savedMember struct {
+	identity.MemberID
+	shardRunID int64 // of the backup's shard with that binding
+}
+
+// boundCharts caches the bindings of one of the cluster's ledger shards.
+type boundCharts struct {
+	mutex    sync.Mutex
+	runID    int64
+	chartIDs map[fhir.SourcePatient]string // nil until the shard has been read
+}
+
+// hasOtherOccupant reports whether a patient that the backup binds to the chart with chartID has left it, and the chart
+// has entries, which may then be another person's. The first call for a chart precedes the restore's writes to it.
+func (s *ledgerGuard) hasOtherOccupant(ctx context.Context, chartID string) (bool, error) {
+	if hasLeft, err := s.hasFormerMember(ctx, chartID); !hasLeft || err != nil {
+		return false, err
+	}
+	check, _ := s.occupancyChecks.LoadOrStore(chartID, sync.OnceValues(func() (bool, error) { return s.hasOwnEntries(ctx, chartID) }))
+	isOccupied, err := check.(func() (bool, error))()
+	if err != nil {
+		s.occupancyChecks.Delete(chartID)
+	}
+	return isOccupied, err
+}
+
+// hasOwnEntries reports whether the chart with chartID has an entry that no restore of this backup can have stored.
+func (s *ledgerGuard) hasOwnEntries(ctx context.Context, chartID string) (bool, error) {
+	for _, resourceType := range chart.ResourceTypes {
+		list, err := s.store.ReadIfDecryptable(ctx, chart.FormatKey(chartID, resourceType))
+		isRestored := provenance.Decode(bulk.GetPlaintext(list)).BackupTime >= s.BackupTime
+		if err != nil || (chart.HasEntries(list.Value) && !isRestored) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// hasFormerMember reports whether a patient that the backup binds to the chart with chartID is no longer bound to it.
+func (s *ledgerGuard) hasFormerMember(ctx context.Context, chartID string) (hasLeft bool, err error) {
+	for _, member := range s.savedMembers[chartID] {
+		if hasLeft, err = s.hasLeftChart(ctx, member, chartID); hasLeft || err != nil {
+			break
+		}
+	}
+	return hasLeft, err
+}
+
+func (s *ledgerGuard) hasLeftChart(ctx context.Context, member savedMember, chartID string) (bool, error) {
+	key := formatShardKey(member.Source, plan.GetPatientShard(member.Patient))
+	cached, _ := s.boundCharts.LoadOrStore(key, &boundCharts{})
+	cache := cached.(*boundCharts)
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.chartIDs == nil {
+		record, _, err := readStateRecord(ctx, s.store, key)
+		if err != nil {
+			return false, err
+		}
+		stored, _, _ := bulk.DecodeState[ledgerShard](record.Plaintext) // a damaged shard must not stop its own repair
+		cache.runID = stored.RunID
+		cache.chartIDs = map[fhir.SourcePatient]string{}
+		for patient, binding := range stored.Bindings {
+			cache.chartIDs[patient] = binding.ChartID
+		}
+	}
+	return cache.runID > member.shardRunID && cache.chartIDs[member.Patient] != chartID, nil
+}
+
+// findFirstPatients calls addJoinedSources for each chart that has an emptied list in the backup, but no Patient record.
+func (s *ledgerGuard) findFirstPatients(ctx context.Context) error {
+	var keys []string
+	for chartID, evidence := range s.evidence {
+		if len(evidence.vacatedLists) > 0 && !evidence.hasPatientRecord {
+			keys = append(keys, chart.FormatPatientKey(chartID))
+		}
+	}
+	return bulk.RunTasks(ctx, s.Options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
+		for _, key := range keys {
+			err = cmp.Or(err, submit(bulk.Task{Run: func(ctx context.Context) error {
+				patient, err := s.store.ReadIfDecryptable(ctx, key)
+				s.addJoinedSources(envelope.Plaintext{Key: key}, patient.Plaintext)
+				return err
+			}}))
+		}
+		return err
+	})
+}

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/devcluster"
+)
+
+// undoMisfiledCondition imports south's patient into the chart 3, undoes that, and returns the misfiled version.
+func (c editedCluster) undoMisfiledCondition(f historyFixture) maskstore.Version {
+	c.importMisfiledCondition("first")
+	misfiled := f.readWholeHistory(misfiledListKey).Entries[0].Version
+	c.cli.requireExit(0, "import", "undo", "south-1")
+	f.readWholeHistory(misfiledListKey)
+	return misfiled
+}
+
+// moveToNewCluster restores a backup of c into a cluster with an archive.
+func (c editedCluster) moveToNewCluster() (commandLine, historyFixture) {
+	cluster := clustertest.Start(c.t, devcluster.Options{Faults: new(1), PartitionCount: 4, ArchiveCount: 1})
+	target := historyFixture{T: c.t, cluster: cluster}
+	target.client = target.openClient()
+	target.waitUntilCovered()
+	cli, backupPath := commandLine{c.t, cluster.AdminConfigPath()}, filepath.Join(c.t.TempDir(), "backup")
+	c.cli.requireExit(0, "export", backupPath)
+	cli.requireExit(0, "restore", "--secrets", filepath.Join(c.Directory, "secrets.toml"), backupPath)
+	return cli, target
+}
+
+// putArchivedValues returns the versions of the values "one", "two" and "three" of key.
+func (f historyFixture) putArchivedValues(key string) (versions []maskstore.Version) {
+	for _, value := range []string{"one", "two", "three"} {
+		versions = append(versions, f.putArchivedValue(key, value))
+	}
+	return versions
+}
+
+func (c commandLine) requireArchivedValues(key string, versions []maskstore.Version) {
+	for _, version := range versions {
+		c.requireExit(0, "get", "--version", version.String(), key)
+	}
+}
+
+// s2ops-4 and s2ops-5
+func TestDepartureOutlastsARecovery(t *testing.T) {
+	for name, losesDeparture := range map[string]bool{"lost": true, "kept": false} {
+		t.Run(name, func(t *testing.T) {
+			c, f := startArchivedCluster(t)
+			c.cli.putValue("other", "value")
+			copies := c.copyDisks()
+			misfiled := c.undoMisfiledCondition(f)
+			later := f.putArchivedValues(misfiledListKey)
+			if !losesDeparture {
+				copies = c.copyDisks()
+			}
+			c.recoverFromCopies(copies, "--accept-data-loss")
+			c.requireWithheldVersion(misfiled)
+			c.importCondition("second", "9")
+			c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
+			c.cli.requireExit(1, "get", "--version", misfiled.String(), misfiledListKey)
+			c.cli.requireArchivedValues(misfiledListKey, later)
+		})
+	}
+}
+
+// s2ops-5
+func TestErasureAfterAMoveKeepsTheNewHistoryOfTheFormerChart(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	c.undoMisfiledCondition(f)
+	c.importCondition("second", "9")
+	cli, target := c.moveToNewCluster()
+	later := target.putArchivedValues(misfiledListKey)
+	cli.requireExit(0, "erase", "--patient", "9", "--yes")
+	cli.requireArchivedValues(misfiledListKey, later)
+}
+
+// s2ops-12
+func TestRepetitionAdoptsAnErasureThatPrecedesEveryValue(t *testing.T) {
+	const key = "note"
+	c, _ := startArchivedCluster(t)
+	c.cli.putValue(key, "erased")
+	c.cli.requireExit(0, "erase", "--key", key, "--yes")
+	cli, target := c.moveToNewCluster()
+	// Release 0.6.0 has left the old cluster's erasures without tombstones, and the archives without a digest.
+	logPath := filepath.Join(target.cluster.Directory, "admin", "erasures.json")
+	copyPaths, err := filepath.Glob(logPath + "*")
+	requireNoError(t, err)
+	for _, path := range copyPaths {
+		requireNoError(t, os.Remove(path))
+	}
+	erasureFixture{historyFixture: target}.restartArchive(0, func(directory string) { requireNoError(t, os.RemoveAll(directory)) })
+	var later []maskstore.Version
+	target.waitUntilCovered()
+	for _, value := range []string{"one", "two"} {
+		version, err := target.client.Put(t.Context(), key, []byte(value))
+		requireNoError(t, err)
+		later = append(later, version)
+		cli.run(nil, "history", key) // It returns once the archive has the version.
+	}
+	cli.requireExit(1, "erase", "status")
+	cli.requireExit(0, "erase", "repeat")
+	cli.requireArchivedValues(key, later)
+}
