@@ -11,7 +11,9 @@ import (
 )
 
 // erasureCache has the last version of the list of erasures that a request has decoded.
-type erasureCache struct{ last atomic.Pointer[cachedErasures] }
+type erasureCache struct {
+	last atomic.Pointer[cachedErasures]
+}
 
 type cachedErasures struct {
 	erasurelist.Erasures
