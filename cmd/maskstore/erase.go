@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport"
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/repair/daemon"
 )
 
 func newEraseCommand() *cobra.Command {
@@ -67,11 +68,16 @@ func checkMembershipIsFinal(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	_, store, err := configuration.Open()
+	connection, err := daemon.Connect(command.Context(), configuration.Host, nil)
 	if err != nil {
 		return err
 	}
-	return membership.CheckFinished(configuration.StateDirectory, store.Map())
+	defer connection.Close()
+	if err := membership.CheckFinished(configuration.StateDirectory, connection.Store().Map()); err != nil {
+		return err
+	}
+	connection.RunTask(func() { err = membership.CheckNoOutsideCopies(connection) })
+	return err
 }
 
 func runWithEraser(command *cobra.Command, options bulk.Options, run func(*erasure.Eraser) error) error {

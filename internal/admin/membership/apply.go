@@ -225,7 +225,8 @@ func (c *change) pollPhase(phase Phase, totalCount int, poll func() (remainingCo
 
 // publishClosingEpoch drops PreviousServers, which lets servers delete their copies outside their groups.
 func (c *change) publishClosingEpoch() error {
-	if CheckFinished(c.StateDirectory, c.current) != nil { // An unreadable file may hide copies too.
+	// An unreadable file may hide copies too.
+	if CheckFinished(c.StateDirectory, c.current) != nil || CheckNoOutsideCopies(c.env) != nil {
 		if err := c.retryCheck(func() error { return c.requireCompleteGroups(listAllPartitions(c.current)) }); err != nil {
 			return err
 		}

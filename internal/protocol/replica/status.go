@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-func (r *Replica) handleStatus(now time.Duration, reply *wire.Reply) wire.Status {
+func (r *Replica) handleStatus(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	reply.Map = r.Map().ID()
@@ -18,7 +18,22 @@ func (r *Replica) handleStatus(now time.Duration, reply *wire.Reply) wire.Status
 	reply.Control.HasSpaceForMap = reply.Control.Server.DiskFull && !reply.Control.Server.StorageFailed && r.log.HasSpaceForMetadata()
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
 	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)
+	reply.HasOutsideCopies = request.AsksOutsideCopies && r.hasOutsideCopies()
 	return wire.StatusOK
+}
+
+// hasOutsideCopies reports whether the next map without previous servers would delete records.
+func (r *Replica) hasOutsideCopies() bool {
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.mutex.Lock()
+		hasCopies := !p.lifecycle.IsMember() && p.hasRecords()
+		p.mutex.Unlock()
+		if hasCopies {
+			return true
+		}
+	}
+	return false
 }
 
 // Status counts the partitions, records and undecided records of the server's current groups.

@@ -27,8 +27,9 @@ const (
 	// These two share a bit that only a Store uses, which servers of earlier releases ignore in other requests.
 	fieldAsksClocks       = fieldIsReplaced
 	fieldAsksMissedWrites = fieldIsReplaced
-	// fieldAsksBacklog shares a bit that only a List uses, for the same reason.
-	fieldAsksBacklog = fieldAsksListDigest
+	// These two share a bit that only a List uses, for the same reason.
+	fieldAsksBacklog       = fieldAsksListDigest
+	fieldAsksOutsideCopies = fieldAsksListDigest
 	// fieldIsBlind shares a bit that no Prepare has used.
 	fieldIsBlind = fieldIsRoutine
 )
@@ -47,6 +48,7 @@ const (
 	fieldClocks
 	fieldHasBacklog
 	fieldMissedWrites
+	fieldHasOutsideCopies
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -76,6 +78,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
 	fields.addIf(r.IsBlind, fieldIsBlind)
 	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
+	fields.addIf(r.AsksOutsideCopies, fieldAsksOutsideCopies)
 	return fields
 }
 
@@ -94,6 +97,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.HasReaders, fieldHasReaders)
 	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
 	fields.addIf(r.HasBacklog, fieldHasBacklog)
+	fields.addIf(r.HasOutsideCopies, fieldHasOutsideCopies)
 	fields.addIf(r.Kind == KindList && r.Control != nil && len(r.Control.MissedWrites) > 0, fieldMissedWrites)
 	return fields
 }
@@ -146,7 +150,8 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
-		r.AsksListDigest = !r.Kind.IsLookup() && fields.contains(fieldAsksListDigest)
+		r.AsksListDigest = !r.Kind.IsLookup() && r.Kind != KindStatus && fields.contains(fieldAsksListDigest)
+		r.AsksOutsideCopies = r.Kind == KindStatus && fields.contains(fieldAsksOutsideCopies)
 		r.AsksBacklog = r.Kind.IsLookup() && fields.contains(fieldAsksBacklog)
 		r.IsRoutine = r.Kind != KindPrepare && fields.contains(fieldIsRoutine)
 		r.IsBlind = r.Kind == KindPrepare && fields.contains(fieldIsBlind)
@@ -190,6 +195,7 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)
 		r.HasReaders = fields.contains(fieldHasReaders)
+		r.HasOutsideCopies = fields.contains(fieldHasOutsideCopies)
 		r.HasBacklog = fields.contains(fieldHasBacklog)
 		r.HasPage = fields.contains(fieldHasPage)
 		c.checkOptionalFields(fields, r.listOptionalFields())
