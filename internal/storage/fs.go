@@ -53,24 +53,26 @@ func (d DirectoryFS) Lock() (io.Closer, error) {
 	if err := atomicfile.CreateDirectory(string(d), 0o700); err != nil {
 		return nil, err
 	}
-	locks := lockSet{flock.New(d.getPath("LOCK"))}
+	locks := []*flock.Flock{flock.New(d.getPath("LOCK"))}
 	// Except on Windows, LOCK can be removed while it is open, and a second process would then lock a new one.
 	if runtime.GOOS != "windows" {
 		locks = append(locks, flock.New(string(d), flock.SetFlag(os.O_RDONLY)))
 	}
+	var held closerSet
 	for _, lock := range locks {
+		held = append(held, lock)
 		if isLocked, err := lock.TryLock(); !isLocked {
-			return nil, errors.Join(cmp.Or(err, fmt.Errorf("%s is locked by another process", lock.Path())), locks.Close())
+			return nil, errors.Join(cmp.Or(err, fmt.Errorf("%s is locked by another process", lock.Path())), held.Close())
 		}
 	}
-	return locks, nil
+	return held, nil
 }
 
-type lockSet []*flock.Flock
+type closerSet []io.Closer
 
-func (s lockSet) Close() (err error) {
-	for _, lock := range s {
-		err = errors.Join(err, lock.Close())
+func (s closerSet) Close() (err error) {
+	for _, closer := range s {
+		err = errors.Join(err, closer.Close())
 	}
 	return err
 }

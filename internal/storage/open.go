@@ -44,7 +44,7 @@ type scannedSegment struct {
 
 // OpenLog locks and opens the log in fileSystem.
 func OpenLog(fileSystem FS, options Options) (*Log, error) {
-	lock, err := fileSystem.Lock()
+	fileSystem, lock, err := lockDirectory(fileSystem)
 	if err != nil {
 		return nil, err
 	}
