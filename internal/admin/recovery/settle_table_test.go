@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,30 @@ func TestSettledTableIgnoresTheAdministratorsClock(t *testing.T) {
 		_, isRetained := table.Evicted.FindOutcome(1, later)
 		if entry, _ := table.FindEntry(3); !isRetained || int64(entry.UnixSeconds) < later.Unix() {
 			t.Errorf("with an offset of %v the table is %+v, expected every request for its whole retention", offset, table)
+		}
+	}
+}
+
+// s2core-4: the oldest of the disputed candidate's requests are evicted, by its writers or by the merge.
+func TestSettledTableRetainsEveryRequestOfABusyRecordThatWasIdle(t *testing.T) {
+	const requestCount = requesttable.MaxEntryCount + 100
+	earlier := time.Unix(1e9, 0)
+	now := earlier.Add(requesttable.Retention + time.Minute)
+	var stable, unstable requesttable.Table
+	stable.Entries = append(stable.Entries, requesttable.NewEntry(requestCount+1, earlier, requesttable.Applied, wire.Version{}))
+	for index := range uint64(requestCount) {
+		if entry := requesttable.NewEntry(index+1, now, requesttable.Applied, wire.Version{}); index < requestCount-requesttable.MaxEntryCount {
+			unstable.Evicted.AddEntry(&entry)
+		} else {
+			unstable.Entries = append(unstable.Entries, entry)
+		}
+	}
+	candidates := []StoredCandidate{{table: unstable.Encode()}, {table: stable.Encode(), isStable: true}}
+	table := buildSettledTable(candidates, wire.Version{Counter: firstSettledNumber, UnixNano: 1}, now)
+	for id := uint64(1); id <= requestCount; id++ {
+		isRecent := func(entry requesttable.Entry) bool { return entry.ID == id && int64(entry.UnixSeconds) >= now.Unix() }
+		if _, isRetained := table.Evicted.FindOutcome(id, now.Add(requesttable.Retention)); !isRetained && !slices.ContainsFunc(table.Entries, isRecent) {
+			t.Fatalf("request %d expires early", id)
 		}
 	}
 }
