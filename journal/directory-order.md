@@ -28,6 +28,22 @@ The twin is a file that has missed those replacements, with equal inputs. cde44d
 | A directory reports that no agent has recorded it yet | It would still report that after it has been replaced. |
 | Let every unknown directory be reinstated | A copy of a reinstated volume is unknown too (`TestCopiesOfReinstatedVolumesAreOld`). |
 
+## Directories carry their numbers
+
+Agents counted directories from the first that they saw, so [entries without a common history](bugs/stale-number-outranks-the-current-directory.md) had no order.
+A directory now takes a number once, from the map's epoch and the term of the server's first partition, and an entry has at least that number.
+A later directory's floor is above every term of an earlier one, and equal epochs have the same first partition.
+
+| Option | Why not |
+|---|---|
+| Compare the entries' latest terms | A former volume that an unaware agent runs gets the highest term, which would hide the late finding. Entries may also name different partitions. |
+| Derive the number at each opening, and store nothing | The same, after one more restart. |
+| A key in the manifest | It needs a format that cde44df9 refuses. That release ignores the file `NUMBER`. |
+| Use only the directory's number | A liar could outrank its replacements for good, and a directory may serve reads before it has a floor. So agents still add one for each directory, and ignore a future epoch. |
+
+An entry has only that count until the directory has a floor in its first partition and has answered one more request.
+A former volume of cde44df9 that has run again under that release takes a number from its raised term.
+
 ## Cost
 
-One request, ReportOpeningTerms, for each start of an unknown directory. Signed tables have format 2, with 12 more bytes for each server; format 1 is still read. Clients send nothing more.
+One request, ReportOpeningTerms, for each start of an unknown directory, and one for each directory's number. A server syncs that number once. Signed tables have format 2, with 12 more bytes for each server; format 1 is still read. Clients send nothing more.

@@ -29,6 +29,8 @@ const (
 var (
 	errNoReply     = errors.New("no reply")
 	errEmptyServer = errors.New("the server has no records and no active partition")
+	// errEmptyDirectory follows a confirmation that the return of the server's volume would undo.
+	errEmptyDirectory = errors.New("it has stored the list in an empty data directory; mount its volume, or run recover")
 )
 
 // exchangeResult is one server's durable revocation list, and its map if that is newer.
@@ -39,6 +41,8 @@ type exchangeResult struct {
 	err         error
 	// stateErr is nil if the server has shown its map and list, and has not lost them with its disk.
 	stateErr error
+	// hasEmptyDirectory means that the server has no record and no complete partition.
+	hasEmptyDirectory bool
 }
 
 func (r exchangeResult) getError() error { return r.err }
@@ -66,6 +70,23 @@ func (r exchangeRound) requireMembers(expectedCount int, getError func(exchangeR
 		}
 	}
 	return nil
+}
+
+// rejectEmptyDirectories withdraws the confirmations of servers with empty directories, unless so many others have the list
+// in every group that the sources of each catch-up include a correct one.
+func (r exchangeRound) rejectEmptyDirectories() {
+	getError := func(result exchangeResult) error {
+		if result.err == nil && result.hasEmptyDirectory {
+			return errEmptyDirectory
+		}
+		return result.err
+	}
+	requiredCount := r.clusterMap.GroupSize - r.clusterMap.Thresholds().Exclusion + r.clusterMap.Faults + 1
+	if r.clusterMap.IsActivated() && r.requireMembers(requiredCount, getError) != nil {
+		for index, result := range r.results {
+			r.results[index].err = getError(result)
+		}
+	}
 }
 
 // requireCurrentState returns an error unless the answers include a correct member of every write quorum.
@@ -162,6 +183,7 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 		return RevocationReport{}, err
 	}
 	report := RevocationReport{Version: i.store.Revocations().GetVersion(), Unconfirmed: []ServerFailure{}}
+	round.rejectEmptyDirectories()
 	requiredCount := round.clusterMap.GroupSize - round.clusterMap.Thresholds().Exclusion + 1
 	if round.requireMembers(requiredCount, exchangeResult.getError) == nil {
 		round.results = slices.DeleteFunc(round.results, i.isServerRevoked)
@@ -251,6 +273,7 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	result.stateErr = result.err
 	if report := status.Control.Server; result.err == nil && report.ActiveCount == 0 && report.RecordCount == 0 {
 		result.stateErr = errEmptyServer
+		result.hasEmptyDirectory = report.RecoveringCount == 0 && report.IncompleteCount > 0
 	}
 	if missingCount := offered.CountMissing(result.revocations); result.err == nil && missingCount > 0 {
 		result.err = fmt.Errorf("the server's list, version %d, lacks %d entries", result.revocations.GetVersion(), missingCount)

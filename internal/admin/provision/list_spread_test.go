@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -118,4 +119,21 @@ func TestSiteRevocationWithoutCertificatesSpreads(t *testing.T) {
 	if _, store := c.openAdminStore(); store.Revocations().GetVersion() <= 1 {
 		t.Errorf("hosts compare version %d, expected the sum of the hashes of the entries", store.Revocations().GetVersion())
 	}
+}
+
+// s2core-7: their volumes may return without the list.
+func TestServersOnEmptyDirectoriesConfirmARevocationOnlyBesideEnoughOthers(t *testing.T) {
+	c := startCluster(t)
+	c.killProcesses(c.RepairAgents...)
+	emptyDirectory := func(server *devcluster.Process) {
+		c.killProcesses(server)
+		c.check(os.RemoveAll(server.DataDirectory))
+		c.startProcesses(server)
+	}
+	emptyDirectory(c.Servers[0])
+	c.runCommand(0, "cert", "revoke", "client")
+	for _, server := range c.Servers[1:] {
+		emptyDirectory(server)
+	}
+	c.expectText(c.runCommand(1, "cert", "revoke", "gateway"), "empty data directory")
 }

@@ -102,3 +102,15 @@ func TestVolumeThatReplacesAPartlyActivatedDirectoryKeepsItsOtherPartitions(t *t
 		})
 	}
 }
+
+// s2core-7
+func TestVolumeThatIsMountedLateGetsTheRevocationsOfTheEmptyDirectory(t *testing.T) {
+	original, f := startFixture(t, newOptions(t)), openFixture(t, newOptions(t))
+	original.sendListUpdate(signList(t, 1, "earlier").Signed())
+	requireNoError(t, original.Close())
+	f.sendListUpdate(signList(t, 2, "later").Signed())
+	f.reopenOn(original.getFS())
+	requireEqual(t, "entries", f.Revocations().Serials, []string{"earlier", "later"})
+	f.reopen()
+	requireEqual(t, "entries after a restart", f.Revocations().Serials, []string{"earlier", "later"})
+}

@@ -50,7 +50,7 @@ func (r *Replica) handleReportOpeningTerms(request *wire.Request, reply *wire.Re
 	if status := r.checkMembership(request.ReportTerms.Partitions); status != wire.StatusOK {
 		return status
 	}
-	reply.Terms = &wire.TermsReply{BootID: r.bootID.Load()}
+	reply.Terms = &wire.TermsReply{BootID: r.bootID.Load(), Directory: r.assignDirectoryNumber()}
 	for _, index := range request.ReportTerms.Partitions {
 		reply.Terms.Reports = append(reply.Terms.Reports, wire.TermReport{Term: r.partitions[index].openingTerm})
 	}

@@ -55,7 +55,26 @@ type TermsReply struct {
 	FloorlessCount uint32       // the server's partitions that are not TermFloored
 	PromiseCount   uint32       // the promises that take memory; see MaxPromiseCount
 	Reports        []TermReport // one for each partition of the request, in order
+	// Directory is zero except in the reply to a ReportOpeningTerms.
+	Directory DirectoryNumber
 }
+
+// DirectoryNumber orders the data directories of one server. It is zero while a directory has no number.
+type DirectoryNumber struct {
+	DirectoryID uint64
+	// Number has a map's epoch in its high half. The low half counts the terms of the server's first partition in that map.
+	Number uint64
+}
+
+const directoryEpochShift = 32
+
+// NewDirectoryNumber numbers a directory that has a term termCount above the lowest of the map with epoch.
+func NewDirectoryNumber(directoryID, epoch, termCount uint64) DirectoryNumber {
+	return DirectoryNumber{DirectoryID: directoryID, Number: epoch<<directoryEpochShift | min(termCount, 1<<directoryEpochShift-1)}
+}
+
+// Epoch returns the epoch in which n was assigned.
+func (n DirectoryNumber) Epoch() uint64 { return n.Number >> directoryEpochShift }
 
 // TermReport describes one partition on one server.
 type TermReport struct {

@@ -105,6 +105,8 @@ type watch struct {
 	isRolledBack      bool          // its position has fallen without a restart
 	oldDirectoryID    uint64        // of the last old disk that was found before its activation
 	lateFindingEndsAt time.Duration // see saveLateFinding
+	directoryNumber   wire.DirectoryNumber
+	isNumberRequested bool
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 

@@ -133,7 +133,7 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved posit
 	// The saved directory stays the current one until the other has served. An empty one is not even the first.
 	isCurrentDirectory := status.Server.ActiveCount > 0 || (!isOtherDirectory && (mayBeSource || !saved.IsZero()))
 	if !isOld && !needsNewID && !watch.isRolledBack && isCurrentDirectory {
-		a.savePosition(server, saved, status)
+		a.savePosition(server, watch, saved, status)
 	}
 	if watch.acceptance = nil; !isOld && reported.BeforeRepair != (wire.LogPosition{}) {
 		watch.acceptance = &wire.AcceptDisk{OpeningID: reported.OpeningID}
@@ -143,12 +143,13 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved posit
 	return needsNewID
 }
 
-func (a *Agent) savePosition(server cluster.Server, saved positions.Entry, status *wire.ControlReply) {
-	entry := saved.Advance(status.Position)
+func (a *Agent) savePosition(server cluster.Server, watch *watch, saved positions.Entry, status *wire.ControlReply) {
+	entry := saved.Advance(status.Position).RaiseNumber(watch.directoryNumber)
 	if a.terms != nil {
 		entry.Term = cmp.Or(a.terms.FindFlooredTerm(server.ID, status.BootID), entry.Term)
 	}
 	a.exchanger.SaveEntry(server.ID, entry)
+	a.requestDirectoryNumber(server, watch, status.Position.Current.DirectoryID)
 }
 
 // wasReplaced reports whether the directory of reported is known to precede that of saved.

@@ -10,6 +10,9 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// noDirectoryID stands for two directories that entries contradict each other about.
+const noDirectoryID = math.MaxUint64
+
 // Store keeps one agent's entries, also across its restarts. It must not block.
 type Store interface {
 	// GetEntry returns the zero Entry for an unknown server.
@@ -25,7 +28,8 @@ type Entry struct {
 	wire.DiskPosition
 	// Unreadable, unless zero, is a later position, at which read errors hid the end of the log with which the server started.
 	Unreadable wire.DiskPosition
-	// DirectoryNumber rises whenever another directory of the server has served. It may wrap around, but skips 0,
+	// DirectoryNumber rises whenever another directory of the server has served, and at least to that directory's own
+	// wire.DirectoryNumber, so that agents without a common history agree on the order. It may wrap around, but skips 0,
 	// which means that the entry is from a file of release 0.6.0 and has no order among other directories.
 	DirectoryNumber uint64
 	// Previous is the last position of the directory that the current one has replaced, or zero.
@@ -84,6 +88,15 @@ func (e Entry) Advance(reported wire.DiskPosition) Entry {
 	return e
 }
 
+// RaiseNumber returns e with at least the number that its directory has reported.
+func (e Entry) RaiseNumber(reported wire.DirectoryNumber) Entry {
+	isSameDirectory := !e.IsZero() && reported.DirectoryID == e.GetLatest().Current.DirectoryID
+	if isSameDirectory && reported.Number != 0 && int64(reported.Number-e.DirectoryNumber) > 0 {
+		e.DirectoryNumber = reported.Number
+	}
+	return e
+}
+
 // Merge returns an entry that shows every old disk which preferred or other shows, unless the other
 // has a later directory. If neither is the later one, the result has the position of preferred.
 // A numbered directory counts as later than an unnumbered one.
@@ -126,7 +139,6 @@ func mergeLowerNumber(higher, lower Entry) Entry {
 		return higher
 	}
 	lower.DirectoryNumber = higher.DirectoryNumber
-	lower.Previous = higher.Previous
 	return Merge(higher, lower)
 }
 
@@ -135,19 +147,24 @@ func (e Entry) isLaterThan(other Entry) bool {
 }
 
 // newForkedEntry merges two entries of which neither continues the other, so that each copy may lack the other's writes.
-// It is ahead of every disk, until one serves under a new directory ID.
+// Every disk is old by it, until one serves under another directory ID. A fork of two directories names neither,
+// so that a higher number for one of them ends it.
 func newForkedEntry(a, b Entry) Entry {
-	end := wire.LogPosition{
-		DirectoryID: max(a.GetLatest().Current.DirectoryID, b.GetLatest().Current.DirectoryID),
-		Generation:  math.MaxUint64, Segment: math.MaxUint32, Length: math.MaxUint32,
+	end := wire.LogPosition{DirectoryID: noDirectoryID, Generation: math.MaxUint64, Segment: math.MaxUint32, Length: math.MaxUint32}
+	if !a.IsOtherDirectory(b.GetLatest()) {
+		end.DirectoryID = a.GetLatest().Current.DirectoryID
 	}
 	position := wire.DiskPosition{OpeningID: math.MaxUint64, AtOpening: end, Current: end}
 	return Entry{DiskPosition: position, DirectoryNumber: a.DirectoryNumber}
 }
 
+// mergePrevious returns a position of no directory if a and b contradict each other.
 func mergePrevious(a, b wire.LogPosition) wire.LogPosition {
+	if a.DirectoryID == 0 || b.DirectoryID == 0 {
+		return cmp.Or(a, b)
+	}
 	if a.DirectoryID != b.DirectoryID {
-		return wire.LogPosition{}
+		return wire.LogPosition{DirectoryID: noDirectoryID}
 	}
 	if a == b || (b.IsBehind(a) && !a.IsBehind(b)) {
 		return a
@@ -155,5 +172,5 @@ func mergePrevious(a, b wire.LogPosition) wire.LogPosition {
 	if !b.IsBehind(a) {
 		return b
 	}
-	return wire.LogPosition{}
+	return wire.LogPosition{DirectoryID: noDirectoryID}
 }

@@ -125,3 +125,29 @@ func TestUnnumberedEntryNeitherForksNorOutranksAnotherDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestHigherNumberEndsAForkOfTwoDirectories(t *testing.T) {
+	first, second := Entry{DiskPosition: newPosition(1, 1, 0, 5), DirectoryNumber: 1}, Entry{DiskPosition: newPosition(2, 2, 0, 5), DirectoryNumber: 1}
+	forked := Merge(first, second)
+	for _, later := range []Entry{first, second} {
+		later.DirectoryNumber = 2
+		if Merge(forked, later) != later || Merge(later, forked) != later {
+			t.Errorf("the fork outranks directory %d with a higher number", later.Current.DirectoryID)
+		}
+	}
+}
+
+// An agent that has missed a directory takes the one before it for the replaced one.
+func TestMergeKeepsAReplacedDirectoryUnlessAnEntryContradictsIt(t *testing.T) {
+	unaware := Entry{DiskPosition: newPosition(3, 1, 0, 5), DirectoryNumber: 9}
+	informed, stale := unaware, unaware
+	informed.Previous.DirectoryID = 2
+	stale.Previous.DirectoryID = 1
+	stale.DirectoryNumber++
+	if Merge(unaware, informed) != informed || Merge(informed, unaware) != informed {
+		t.Error("an entry without a replaced directory has removed that of another entry")
+	}
+	if previous := Merge(stale, Merge(stale, informed)).Previous; previous.DirectoryID != noDirectoryID {
+		t.Errorf("the replaced directory is %+v, expected none", previous)
+	}
+}
