@@ -25,6 +25,7 @@ var ErrMissingGroup = errors.New("an omitted group of the request table is unkno
 type groupSpan struct {
 	start, end int
 	hash       uint64
+	isStamp    bool
 }
 
 // listGroupSpans returns the groups that precede any malformed field, in order.
@@ -39,17 +40,16 @@ func listGroupSpans(encoded []byte) (spans []groupSpan) {
 		if d.hasFailed {
 			break
 		}
-		if group.outcome != stampOutcome {
-			end := len(encoded) - len(d.remaining)
-			spans = append(spans, groupSpan{start: end - len(group.ids), end: end, hash: xxh3.Hash(group.ids)})
-		}
+		end := len(encoded) - len(d.remaining)
+		spans = append(spans, groupSpan{start: end - len(group.ids), end: end, hash: xxh3.Hash(group.ids), isStamp: group.outcome == stampOutcome})
 	}
 	return spans
 }
 
 // Reference is an encoded table whose groups other tables may omit. The zero Reference has no groups.
 type Reference struct {
-	// GroupHashes names the largest groups, up to wire.MaxKnownGroupCount.
+	// GroupHashes names the largest groups, up to wire.MaxKnownGroupCount. It omits the stamp, which changes with each write.
+	// A client of release 0.6.0 keeps the stamp and omits it from its Store, so groups has it.
 	GroupHashes []uint64
 	groups      map[uint64][]byte
 }
@@ -62,9 +62,9 @@ func NewReference(encoded []byte) Reference {
 	}
 	slices.SortStableFunc(spans, func(a, b groupSpan) int { return cmp.Compare(b.end-b.start, a.end-a.start) })
 	r := Reference{groups: map[uint64][]byte{}}
-	for index, span := range spans {
+	for _, span := range spans {
 		r.groups[span.hash] = encoded[span.start:span.end]
-		if index < wire.MaxKnownGroupCount {
+		if !span.isStamp && len(r.GroupHashes) < wire.MaxKnownGroupCount {
 			r.GroupHashes = append(r.GroupHashes, span.hash)
 		}
 	}

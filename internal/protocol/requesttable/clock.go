@@ -1,6 +1,7 @@
 package requesttable
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -23,12 +24,30 @@ const (
 
 	// stampOutcome marks the group of evicted requests that encodes a Stamp. Release 0.6.0 keeps it like any other.
 	stampOutcome Outcome = 4
+	// The first byte of each ID in that group is a member's index plus 1, or one of these.
+	writerTimeField = 0xfe
+	lastEntryField  = 0xff
 )
 
 // Stamp has the members' uptimes at one of the table's times. The zero Stamp has none.
 type Stamp struct {
 	unixSeconds uint32
-	readings    []stampReading // in the order of the members
+	// writerUnixSeconds is the wall clock of the writer that took the readings.
+	writerUnixSeconds uint32
+	readings          []stampReading // in the order of the members
+	// lastEntryTag, unless 0, is the computeEntryTag of the last entry that the stamp covers.
+	// A client of release 0.6.0 has added the later ones, and dated them by its own clock.
+	lastEntryTag uint64
+}
+
+// computeEntryTag never returns id, which release 0.6.0 would then find among the evicted requests.
+func computeEntryTag(id uint64) uint64 { return lastEntryField<<wire.UptimeBits | ^id }
+
+func (t *Table) computeLastEntryTag() uint64 {
+	if len(t.Entries) == 0 {
+		return computeEntryTag(wildcardID)
+	}
+	return computeEntryTag(t.Entries[len(t.Entries)-1].ID)
 }
 
 type stampReading struct {
@@ -69,7 +88,8 @@ func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
 	} else if t.needsStamp() {
 		shift = readings.computeLead() // A request then ages only as far as two independent wall clocks agree.
 	}
-	t.shiftTimes(shift, now)
+	t.shiftTimes(shift, max(shift, readings.computeLead()), now)
+	t.Stamp.lastEntryTag = 0
 	if isRecent {
 		t.Stamp.unixSeconds += uint32(shift / time.Second)
 		return false
@@ -92,9 +112,21 @@ func (t *Table) needsStamp() bool {
 	return len(t.Evicted) > 0 || slices.ContainsFunc(t.Entries, func(entry Entry) bool { return !entry.IsAnchored })
 }
 
-func (t *Table) shiftTimes(shift time.Duration, now time.Time) {
-	for index := range t.Entries {
+// shiftTimes applies uncoveredShift to the entries that follow the last one of t.Stamp.
+// If that one has been evicted, any request may follow it.
+func (t *Table) shiftTimes(shift, uncoveredShift time.Duration, now time.Time) {
+	coveredCount := len(t.Entries)
+	if tag := t.Stamp.lastEntryTag; tag != 0 {
+		coveredCount = 1 + slices.IndexFunc(t.Entries, func(entry Entry) bool { return computeEntryTag(entry.ID) == tag })
+		if coveredCount == 0 {
+			shift = uncoveredShift
+		}
+	}
+	for index := range t.Entries[:coveredCount] {
 		shiftTime(&t.Entries[index].UnixSeconds, shift, now)
+	}
+	for index := coveredCount; index < len(t.Entries); index++ {
+		shiftTime(&t.Entries[index].UnixSeconds, uncoveredShift, now)
 	}
 	for index := range t.Evicted {
 		shiftTime(&t.Evicted[index].unixSeconds, shift, now)
@@ -108,7 +140,7 @@ func shiftTime(unixSeconds *uint32, shift time.Duration, now time.Time) {
 
 // newStamp returns the zero Stamp if too few members report their uptimes.
 func newStamp(tableTime time.Time, readings ClockReadings) Stamp {
-	stamp := Stamp{unixSeconds: uint32(tableTime.Unix())}
+	stamp := Stamp{unixSeconds: uint32(tableTime.Unix()), writerUnixSeconds: uint32(readings.OwnTime.Unix())}
 	// A member may have answered at the start of the round, and unixSeconds lacks the fraction. Uptimes are rounded down.
 	correction := readings.RoundDuration - time.Duration(tableTime.Nanosecond()) + 2*time.Millisecond
 	for member, clocks := range readings.Members {
@@ -139,8 +171,7 @@ func (s *Stamp) measureElapsedTime(readings ClockReadings) (elapsed time.Duratio
 				recentCount++
 			}
 		} else {
-			// The member has restarted since s, or another server has replaced it. Both wall clocks bound the latter's vote.
-			vote = min(vote, max(computeAge(s.unixSeconds, readings.VotedTime)-readings.computeLead(), 0))
+			vote = s.boundVoteOfOtherRun(current, readings)
 		}
 		votes = append(votes, vote)
 	}
@@ -150,6 +181,19 @@ func (s *Stamp) measureElapsedTime(readings ClockReadings) (elapsed time.Duratio
 	slices.Sort(votes)
 	elapsed = votes[len(votes)-max(readings.VouchCount, 1)]
 	return elapsed, recentCount >= readings.VouchCount && elapsed <= stampInterval, true
+}
+
+// boundVoteOfOtherRun returns the vote of a member that has restarted since s, or has taken its index in a membership change.
+// The latter may have run for longer, so both wall clocks bound the vote. A reading of its run under another index
+// only lowers the vote, because a liar may have reported that run's ID.
+func (s *Stamp) boundVoteOfOtherRun(current wire.Uptime, readings ClockReadings) time.Duration {
+	vote := min(current.Duration(), computeAge(s.unixSeconds, readings.VotedTime), computeAge(s.writerUnixSeconds, readings.OwnTime))
+	for _, stamped := range s.readings {
+		if stamped.uptime.RunID() == current.RunID() {
+			vote = min(vote, current.Duration()-stamped.uptime.Duration())
+		}
+	}
+	return max(vote, 0)
 }
 
 // listEncodedGroups returns t.Evicted, followed by the stamp if t needs it.
@@ -162,13 +206,23 @@ func (t *Table) listEncodedGroups() EvictedRequests {
 		encoded := uint64(reading.member+1)<<wire.UptimeBits | uint64(reading.uptime)
 		group.ids = binary.BigEndian.AppendUint64(group.ids, encoded)
 	}
+	group.ids = binary.BigEndian.AppendUint64(group.ids, writerTimeField<<wire.UptimeBits|uint64(t.Stamp.writerUnixSeconds))
+	group.ids = binary.BigEndian.AppendUint64(group.ids, cmp.Or(t.Stamp.lastEntryTag, t.computeLastEntryTag()))
 	return append(slices.Clip(t.Evicted), group)
 }
 
-// decodeStamp returns the zero Stamp unless group has each member once, in order.
+// decodeStamp returns the zero Stamp unless group has each member once, in order, and then the two other fields.
 func decodeStamp(group requestGroup) Stamp {
-	stamp, previousMember := Stamp{unixSeconds: group.unixSeconds}, -1
-	for index := range group.countIDs() {
+	readingCount := group.countIDs() - 2
+	if readingCount < 1 {
+		return Stamp{}
+	}
+	writerTime, lastEntryTag := group.getID(readingCount), group.getID(readingCount+1)
+	if writerTime>>wire.UptimeBits != writerTimeField || lastEntryTag>>wire.UptimeBits != lastEntryField {
+		return Stamp{}
+	}
+	stamp, previousMember := Stamp{unixSeconds: group.unixSeconds, writerUnixSeconds: uint32(writerTime), lastEntryTag: lastEntryTag}, -1
+	for index := range readingCount {
 		encoded := group.getID(index)
 		member := int(encoded>>wire.UptimeBits) - 1
 		if member <= previousMember {

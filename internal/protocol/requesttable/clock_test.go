@@ -1,9 +1,14 @@
 package requesttable
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -137,5 +142,142 @@ func TestForgedStampDoesNotPreventExpiry(t *testing.T) {
 	readings := m.readClocks()
 	if needsStoring := table.AlignTimes(readings); needsStoring || table.CountRetainedRequests(readings.VotedTime) > 0 {
 		t.Error("the stored table has not expired")
+	}
+}
+
+// hasRequest is a write that adds no entry, and reports whether the table then has the first request.
+func hasRequest(t *testing.T, encoded []byte, readings ClockReadings) bool {
+	table, err := Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	table.AlignTimes(readings)
+	entry, isEntry := table.FindEntry(1)
+	_, isEvicted := table.Evicted.FindOutcome(1, readings.VotedTime)
+	return isEvicted || (isEntry && entry.needsRetention(readings.VotedTime))
+}
+
+// s2disk-2: the replacement of one member changes the indexes of the others.
+func TestMembershipChangeLetsNoClockExpireARequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		writerLead  time.Duration // at the stamp; the next writer agrees with the members
+		replacesAll bool
+		liarCount   int
+	}{
+		"the writers' clocks are right":      {writerLead: time.Hour, liarCount: 2},
+		"and every member has been replaced": {writerLead: time.Hour, liarCount: 2, replacesAll: true},
+		"the writer's clock steps in unison": {},
+	} {
+		m := newClockModel(0)
+		readAll := func() (readings ClockReadings) {
+			readings = m.readClocks()
+			for member := range readings.Members {
+				readings.Members[member].Uptime = wire.NewUptime(m.runIDs[member], m.now)
+			}
+			return readings
+		}
+		m.runIDs = [10]uint16{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}
+		var table Table
+		readings := readAll()
+		readings.OwnTime = readings.OwnTime.Add(test.writerLead)
+		table.AlignTimes(readings)
+		table.Entries = append(table.Entries, NewEntry(1, readings.VotedTime, Applied, wire.Version{}))
+		m.runIDs = [10]uint16{2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
+		if test.replacesAll {
+			m.runIDs = [10]uint16{11, 12, 13, 14, 15, 16, 17, 18, 19, 20}
+		}
+		for member := range test.liarCount {
+			m.runIDs[member] = 100
+		}
+		m.wallOffset = time.Hour
+		if m.now += time.Minute; !hasRequest(t, table.Encode(), readAll()) {
+			t.Errorf("%s: the request has expired after a minute", name)
+		}
+		if m.now += Retention; hasRequest(t, table.Encode(), readAll()) {
+			t.Errorf("%s: the request has not expired after its retention", name)
+		}
+	}
+}
+
+// addReleasedEntries changes encoded as a client of release 0.6.0 does, which keeps the stamp's bytes.
+func addReleasedEntries(t *testing.T, encoded []byte, now time.Time, maxCount int, ids ...uint64) []byte {
+	table, err := Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	table.Evicted = table.listEncodedGroups()
+	table.Stamp = Stamp{}
+	for _, id := range ids {
+		table.Entries = append(table.Entries, NewEntry(id, now, Applied, wire.Version{}))
+	}
+	table.EvictEntries(now, maxCount)
+	return table.Encode()
+}
+
+// s2disk-3
+func TestFastMembersExpireNoRequestOfAnEarlierRelease(t *testing.T) {
+	const lead = time.Hour
+	for _, maxCount := range []int{MaxEntryCount, 2} {
+		m := newClockModel(0)
+		m.wallOffset = lead
+		m.addRequest(t, 100)
+		readClocks := func() ClockReadings {
+			readings := m.readClocks()
+			readings.OwnTime = readings.VotedTime.Add(-lead)
+			return readings
+		}
+		m.now += 2 * Retention
+		encoded := addReleasedEntries(t, m.encoded, readClocks().OwnTime, maxCount, 1, 2, 3, 4)
+		if m.now += Retention - time.Minute; !hasRequest(t, encoded, readClocks()) {
+			t.Errorf("with at most %d entries, the request expires early", maxCount)
+		}
+		if m.now += 3 * time.Minute; hasRequest(t, encoded, readClocks()) {
+			t.Errorf("with at most %d entries, the request does not expire", maxCount)
+		}
+	}
+}
+
+func TestRequestsExpireWhileClientsOfBothReleasesTakeTurns(t *testing.T) {
+	m := newClockModel(0)
+	m.addRequest(t, 1)
+	for id, start := uint64(2), m.now; m.now < start+Retention+3*time.Minute; id++ {
+		m.now += 10 * time.Second
+		readings := m.readClocks()
+		readings.OwnTime = readings.VotedTime.Add(-time.Minute)
+		table, _ := Decode(addReleasedEntries(t, m.encoded, readings.OwnTime, MaxEntryCount, id))
+		table.AlignTimes(readings)
+		m.encoded = table.Encode()
+	}
+	if hasRequest(t, m.encoded, m.readClocks()) {
+		t.Error("the first request has not expired")
+	}
+}
+
+// s2disk-4: a client of release 0.6.0 omits the stamp from its Store like any other group.
+func TestTableThatOmitsItsStampExpands(t *testing.T) {
+	m := newClockModel(0)
+	m.addRequest(t, 1)
+	table, _ := Decode(m.encoded)
+	stamp := table.listEncodedGroups()[0].ids
+	before, after, _ := bytes.Cut(m.encoded, stamp)
+	hash := binary.BigEndian.AppendUint64(nil, xxh3.Hash(stamp))
+	abbreviated := slices.Concat([]byte{abbreviatedFormatNumber, 1, byte(len(before))}, before, hash, after)
+	reference := NewReference(m.encoded)
+	if expanded, err := reference.ExpandTable(abbreviated); err != nil || !bytes.Equal(expanded, m.encoded) {
+		t.Errorf("ExpandTable returned %x and %v, expected %x", expanded, err, m.encoded)
+	}
+	if len(reference.GroupHashes) > 0 {
+		t.Error("the reference names the stamp, which changes with each write")
+	}
+}
+
+func TestCorrectionOfFastMembersExpiresNoRequestOfAnEarlierRelease(t *testing.T) {
+	m := newClockModel(0)
+	m.wallOffset = time.Hour
+	m.addRequest(t, 100)
+	m.wallOffset = 0
+	m.now += time.Minute
+	if !hasRequest(t, addReleasedEntries(t, m.encoded, m.readClocks().OwnTime, MaxEntryCount, 1), m.readClocks()) {
+		t.Error("the request has expired at once")
 	}
 }

@@ -140,6 +140,9 @@ func Decode(encoded []byte) (Table, error) {
 	if len(d.remaining) > 0 {
 		return Table{}, fmt.Errorf("%w: it has more than %d entries", ErrMalformed, MaxEntryCount)
 	}
+	if table.Stamp.lastEntryTag == table.computeLastEntryTag() {
+		table.Stamp.lastEntryTag = 0
+	}
 	return table, nil
 }
 
