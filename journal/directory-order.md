@@ -41,9 +41,12 @@ A later directory's floor is above every term of an earlier one, and equal epoch
 | A key in the manifest | It needs a format that cde44df9 refuses. That release ignores the file `NUMBER`. |
 | Use only the directory's number | A liar could outrank its replacements for good, and a directory may serve reads before it has a floor. So agents still add one for each directory, and ignore a future epoch. |
 
+The entry also keeps the number as it was reported. An active directory with a lower one is [a late finding](bugs/late-position-misses-earlier-volumes.md).
+The agents' count cannot serve for that: after a whole group has returned to old terms, it stays above the numbers of later directories.
+
 An entry has only that count until the directory has a floor in its first partition and has answered one more request.
 A former volume of cde44df9 that has run again under that release takes a number from its raised term.
 
 ## Cost
 
-One request, ReportOpeningTerms, for each start of an unknown directory, and one for each directory's number. A server syncs that number once. Signed tables have format 2, with 12 more bytes for each server; format 1 is still read. Clients send nothing more.
+One request, ReportOpeningTerms, for each start of an unknown directory, and one for each directory's number. A server syncs that number once. Signed tables have format 2, with 20 more bytes for each server; format 1 is still read. Clients send nothing more.

@@ -25,8 +25,22 @@ The bound is not the promised ballot, because a member's round can exceed the on
 
 A record without a surviving version is not disputed, because `settle` would need its key (KB22).
 
+## Agents refute traces
+
+A release can be lost, and a writer whose ticket another one has finished sends none. Such [false traces](bugs/false-traces-keep-records-undecided.md) stayed until the record's next write.
+So agents list each server's traces that are 5 s old, and read their records. A read returns every acknowledged write, so a trace above its result is false.
+
+| Option | Why not |
+|---|---|
+| Every writer sends a release | It is still lost at times, cde44df9 sends none, and a hot record gets ten more messages for each call. |
+| Traces expire | A server that has been cut off from its agents would forget a true one. |
+| Equal summaries end the traces | They omit pending versions. |
+
+A write whose Store follows its Prepare by over 5 s loses that trace, and leaves another only with its Commit.
+
 ## Cost
 
 No round trip. Each Prepare adds an entry to a table in memory. A server that misses Stores, or whose writers take over 250 ms between Prepare and Store, syncs one file of at most 168 KiB at most once a second.
-If a writer crashed after its Prepare, or its release was lost, a `recover` that may lose writes leaves the record to `settle` although no write was lost, unless the record has been written since.
+Each agent sends each server one request in 5 s, and a liar can make it read 64 records in that time.
+A false trace from the last 10 s before the loss of the disks, or from a time without agents, leaves its record to `settle` although no write was lost.
 A liar can dispute every record with a trace, as it could with a forged version. Release cde44df9 ignores the file `MISSED` and the request's bit.

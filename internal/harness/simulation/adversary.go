@@ -80,6 +80,8 @@ func (a *adversary) handleCall(c *call) {
 		reply.Batch = a.inventBatch(c, selected)
 	case kind == wire.KindHeartbeat:
 		reply.AgentIDs = a.inventAgentIDs()
+	case kind == wire.KindRefuteMissedWrites:
+		reply.Control = &wire.ControlReply{MissedWrites: []wire.MissedWrite{{Counter: math.MaxUint64}}}
 	case kind == wire.KindExchangePositions:
 		reply.Positions = a.replayPositions(request.Positions.Table)
 	case kind.IsCommand(): // It acknowledges, and changes nothing.

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -74,28 +76,35 @@ func TestEntriesOfAgentsWithoutACommonHistoryAreOrdered(t *testing.T) {
 	}
 }
 
-// A former volume keeps its number, although it has run last, and has higher terms than its replacement.
+// A former volume keeps its number, although it has run last, and has higher terms than its replacements (s2disk-5).
 func TestFormerVolumesThatAnUnawareAgentHasActivatedAreReported(t *testing.T) {
-	s, options := newDefaultSizeScript(t), newAgentOptions()
-	watcher, latest, returned := s.startAgent(options), s.writeToAll(), s.servers[:10]
-	s.runFor(publicationTime)
-	takeSnapshots(returned...)
-	for _, server := range returned {
-		wipeDisks(server)
-		s.requireRecovery(latest)
+	for _, test := range []struct{ replacementCount, restartCount int }{{1, 12}, {2, 1}, {2, 24}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			s, options := newDefaultSizeScript(t), newAgentOptions()
+			watcher, latest, returned := s.startAgent(options), s.writeToAll(), s.servers[:10]
+			s.runFor(publicationTime)
+			takeSnapshots(returned...)
+			for _, server := range slices.Repeat(returned, test.replacementCount) {
+				wipeDisks(server)
+				s.requireRecovery(latest)
+			}
+			s.runFor(publicationTime)
+			watcher.stop()
+			mountVolumes(returned...)
+			for range test.restartCount { // Each restart raises the terms.
+				s.restartAllServers()
+				s.invalidateTables()
+				unaware := s.startAgent(newAgentOptions())
+				s.requireRecovery(latest)
+				s.runFor(time.Second)
+				unaware.stop()
+			}
+			reported := s.startReportingAgent(options, true)
+			s.runFor(publicationTime)
+			s.require(len(reported) >= len(returned)-1, "the agent has reported %v, expected at least all but one", reported)
+			s.agents[len(s.agents)-1].stop()
+			reported = s.startReportingAgent(options, true)
+			s.requireNever("an agent repeats the finding", func() bool { return len(reported) > 0 })
+		})
 	}
-	s.runFor(publicationTime)
-	watcher.stop()
-	mountVolumes(returned...)
-	for range 12 { // Each restart raises the terms.
-		s.restartAllServers()
-		s.invalidateTables()
-		unaware := s.startAgent(newAgentOptions())
-		s.requireRecovery(latest)
-		s.runFor(publicationTime)
-		unaware.stop()
-	}
-	reported := s.startReportingAgent(options, true)
-	s.runFor(publicationTime)
-	s.require(len(reported) >= len(returned)-1, "the agent has reported %v, expected at least all but one", reported)
 }

@@ -95,3 +95,32 @@ func TestRecoveryLeavesARecordWithAnUnseenWriteUndecided(t *testing.T) {
 		s.requireNever("a server answers with the overwritten value", s.isServing(s.servers[:10]...))
 	})
 }
+
+// s2disk-1: the writer stores nothing, and no server gets its release.
+func TestRecoveryServesARecordWhoseLastRequestLeftOnlyPromises(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	overwritten, latest, restored := s.writeToAll(), s.writeToAll(), s.servers[9]
+	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindTicket}})
+	s.addClient().newConditionalCall(s.record, &overwritten).start(0)
+	s.runFor(time.Second)
+	refuter := s.startDefaultAgent()
+	s.runFor(12 * time.Second)
+	refuter.stop()
+	takeSnapshots(restored)
+	s.loseAllHolders(restored)
+	s.requireRead(latest)
+}
+
+func TestAgentKeepsTheTraceOfAWriteThatTheGroupHas(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	overwritten, restored := s.writeToAll(), s.servers[9]
+	takeSnapshots(restored)
+	s.interruptLink(dropMessage, link{to: s.lagging, kinds: []wire.Kind{wire.KindStore, wire.KindCommit}})
+	s.addClient().newConditionalCall(s.record, &overwritten).start(0)
+	s.runFor(time.Second)
+	refuter := s.startDefaultAgent()
+	s.runFor(20 * time.Second)
+	refuter.stop()
+	s.loseAllHolders(restored)
+	s.requireNever("a server answers with the overwritten value", s.isServing(s.servers[:10]...))
+}

@@ -78,6 +78,7 @@ var permittedSenders = [256]senders{
 	wire.KindExchangePositions: repairAgent,
 
 	wire.KindReportOpeningTerms: repairAgent,
+	wire.KindRefuteMissedWrites: repairAgent,
 }
 
 // IsAuthorized reports whether principal may send request.

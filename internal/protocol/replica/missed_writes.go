@@ -120,6 +120,29 @@ func (r *Replica) listMissedWrites(partition uint32, first wire.RecordID) (liste
 	return listed
 }
 
+// handleRefuteMissedWrites lists a random range of the remaining traces, so that those which no read can refute hide no others.
+func (r *Replica) handleRefuteMissedWrites(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
+	if status := r.checkMap(request.Map); status != wire.StatusOK {
+		return status
+	}
+	var remaining []wire.MissedWrite
+	for _, write := range r.missedWrites.listWrites() {
+		switch {
+		case now < write.addedAt+wire.MinRefutedWriteAge:
+		case request.Control != nil && slices.Contains(request.Control.RefutedWrites, write.MissedWrite):
+			r.missedWrites.removeWrite(write)
+		default:
+			remaining = append(remaining, write.MissedWrite)
+		}
+	}
+	if len(remaining) > wire.MaxRefutedWriteCount {
+		start := r.options.Random() % uint64(len(remaining))
+		remaining = slices.Concat(remaining[start:], remaining[:start])[:wire.MaxRefutedWriteCount]
+	}
+	reply.Control = &wire.ControlReply{MissedWrites: remaining}
+	return wire.StatusOK
+}
+
 // loadMissedWrites takes a file that it cannot read or decode for an absent one.
 func (r *Replica) loadMissedWrites() {
 	table := &r.missedWrites

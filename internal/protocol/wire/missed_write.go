@@ -1,9 +1,18 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
-// MaxMissedWriteCount bounds the missed writes that a server keeps.
-const MaxMissedWriteCount = 4096
+const (
+	// MaxMissedWriteCount bounds the missed writes that a server keeps.
+	MaxMissedWriteCount = 4096
+	// MaxRefutedWriteCount bounds those in the reply to a RefuteMissedWrites.
+	MaxRefutedWriteCount = 64
+	// MinRefutedWriteAge is the least age of a trace that such a request lists or ends. A younger one's write may be in progress.
+	MinRefutedWriteAge = 5 * time.Second
+)
 
 // MissedWrite is a lower bound of a version that a server lacks, and whose Commit or Prepare it has received.
 // It has the fields that order versions, except for the digests.

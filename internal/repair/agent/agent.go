@@ -114,6 +114,8 @@ type watch struct {
 	backlog      backlogEstimate // of the latest anti-entropy sweep
 	isRepairing  bool
 	removalQueue removalQueue
+
+	isCheckingMissedWrites bool
 }
 
 // New returns an agent that does nothing until Run.
@@ -143,6 +145,7 @@ func New(env remote.Environment, options Options) *Agent {
 func (a *Agent) Run() {
 	a.env.Go(a.runAntiEntropy)
 	a.env.Go(a.runHeartbeats)
+	a.env.Go(a.runMissedWriteChecks)
 	if a.exchanger != nil {
 		a.env.Go(a.exchanger.Run)
 	}

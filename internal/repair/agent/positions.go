@@ -44,6 +44,9 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if reply == nil || !watch.isMerged(reply) {
 		return reply, pollErr
 	}
+	if err := a.fetchNumberOfOtherDirectory(server, watch, saved, reply.Control); err != nil {
+		return nil, err
+	}
 	saved, err := a.advanceToLaterDirectory(server, watch, saved, reply)
 	if err != nil {
 		return nil, err
@@ -156,7 +159,9 @@ func (a *Agent) savePosition(server cluster.Server, watch *watch, saved position
 func (a *Agent) wasReplaced(server cluster.Server, saved positions.Entry, reported wire.DiskPosition) bool {
 	directoryID := reported.Current.DirectoryID
 	isKnown := directoryID == saved.Previous.DirectoryID || a.options.Positions.ListsAsReplaced(server.ID, directoryID)
-	return saved.IsOtherDirectory(reported) && isKnown
+	number := a.getWatch(server.ID).directoryNumber
+	hasLowerNumber := number.DirectoryID == directoryID && number.Number < saved.OwnNumber
+	return saved.IsOtherDirectory(reported) && (isKnown || hasLowerNumber)
 }
 
 // advanceToLaterDirectory returns the entry with which status must be compared. That is saved, unless the server has started

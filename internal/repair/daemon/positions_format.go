@@ -32,6 +32,7 @@ type storedDiskPosition struct {
 	HasUnreadableData bool              `json:"HasUnreadableData"`
 	// Release 0.6.0 neither writes nor reads the remaining keys.
 	DirectoryNumber uint64            `json:"DirectoryNumber,omitzero"`
+	OwnNumber       uint64            `json:"OwnNumber,omitzero"`
 	Previous        storedLogPosition `json:"Previous,omitzero"`
 	TermPartition   uint32            `json:"TermPartition,omitzero"`
 	Term            uint64            `json:"Term,omitzero"`
@@ -77,6 +78,7 @@ func encodePositions(entries map[string]positions.Entry, replaced replacedDirect
 	for serverID, entry := range entries {
 		stored := encodeDiskPosition(entry.DiskPosition)
 		stored.DirectoryNumber = entry.DirectoryNumber
+		stored.OwnNumber = entry.OwnNumber
 		stored.Previous = storedLogPosition(entry.Previous)
 		stored.TermPartition = entry.Term.Partition
 		stored.Term = entry.Term.Term
@@ -108,6 +110,7 @@ func decodePositions(data []byte) (map[string]positions.Entry, replacedDirectori
 			DiskPosition:    decodeDiskPosition(stored),
 			Unreadable:      decodeDiskPosition(document.Servers[serverID+unreadableKeySuffix]),
 			DirectoryNumber: stored.DirectoryNumber,
+			OwnNumber:       stored.OwnNumber,
 			Previous:        wire.LogPosition(stored.Previous),
 			Term:            wire.PartitionTerm{Partition: stored.TermPartition, Term: stored.Term},
 		}

@@ -32,6 +32,8 @@ type Entry struct {
 	// wire.DirectoryNumber, so that agents without a common history agree on the order. It may wrap around, but skips 0,
 	// which means that the entry is from a file of release 0.6.0 and has no order among other directories.
 	DirectoryNumber uint64
+	// OwnNumber, unless 0, is the wire.DirectoryNumber of the directory. One that reports a lower number is an earlier directory.
+	OwnNumber uint64
 	// Previous is the last position of the directory that the current one has replaced, or zero.
 	Previous wire.LogPosition
 	// Term, unless zero, is the term of one partition in which the latest opening had a floor.
@@ -72,6 +74,7 @@ func (e Entry) HasFallenTo(reported wire.DiskPosition) bool {
 func (e Entry) Advance(reported wire.DiskPosition) Entry {
 	if e.IsOtherDirectory(reported) {
 		e.DirectoryNumber = incrementNumber(e.DirectoryNumber)
+		e.OwnNumber = 0
 		e.Previous = e.GetLatest().Current
 	}
 	e.DirectoryNumber = max(e.DirectoryNumber, 1)
@@ -91,7 +94,11 @@ func (e Entry) Advance(reported wire.DiskPosition) Entry {
 // RaiseNumber returns e with at least the number that its directory has reported.
 func (e Entry) RaiseNumber(reported wire.DirectoryNumber) Entry {
 	isSameDirectory := !e.IsZero() && reported.DirectoryID == e.GetLatest().Current.DirectoryID
-	if isSameDirectory && reported.Number != 0 && int64(reported.Number-e.DirectoryNumber) > 0 {
+	if !isSameDirectory || reported.Number == 0 {
+		return e
+	}
+	e.OwnNumber = max(e.OwnNumber, reported.Number)
+	if int64(reported.Number-e.DirectoryNumber) > 0 {
 		e.DirectoryNumber = reported.Number
 	}
 	return e
@@ -124,6 +131,7 @@ func Merge(preferred, other Entry) Entry {
 	case isOtherLater:
 		merged = other
 	}
+	merged.OwnNumber = max(preferred.OwnNumber, other.OwnNumber)
 	merged.Previous = mergePrevious(preferred.Previous, other.Previous)
 	if preferred.GetLatest().OpeningID == other.GetLatest().OpeningID {
 		merged.Term = slices.MaxFunc([]wire.PartitionTerm{preferred.Term, other.Term}, compareTerms)

@@ -77,7 +77,7 @@ func TestSignedTableKeepsItsFormatAndCoversItsStamp(t *testing.T) {
 		"0000000201000000000000000100000000000000000000000000000003000000000000000100000000000000000000000000000004" +
 		"0000000000000000000000000000000000000000000000000000000000000000"
 	const signature = "0001ce000151"
-	const stored = "02000090" + body + "0000000c000000000000000d" + signature
+	const stored = "02000098" + body + "0000000c000000000000000d000000000000000e" + signature
 	entry := Entry{DiskPosition: newPosition(1, 2, 3, 4), DirectoryNumber: 5, Previous: wire.LogPosition{DirectoryID: 6, Generation: 7, Segment: 8}}
 	entry.HasUnreadableData = true
 	firstFormat, _ := hex.DecodeString("01000084" + body + signature)
@@ -87,6 +87,7 @@ func TestSignedTableKeepsItsFormatAndCoversItsStamp(t *testing.T) {
 		t.Errorf("decoded %+v from format 1 with error %v, expected %+v", actual, err, entry)
 	}
 	entry.Term = wire.PartitionTerm{Partition: 12, Term: 13}
+	entry.OwnNumber = 14
 	expected, signer := table{epoch: 9, entries: []serverEntry{{"s1", entry}}}, &recordingSigner{}
 	signed := signTable(signer, wire.TableStamp{WriterID: 10, Sequence: 11}, expected)
 	if actual := hex.EncodeToString(signed.Signed); actual != stored {

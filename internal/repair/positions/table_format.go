@@ -13,10 +13,10 @@ import (
 //
 //	signed table: format version(1) length(3) body length(2) certificate length(2) signature
 //	body:         epoch(8) {length(1) server ID directory number(8) previous(24) disk position, unreadable disk position,
-//	              partition(4) term(8)}...
+//	              partition(4) term(8) own number(8)}...
 //	disk position: opening ID(8), and unless that is 0: has unreadable data(1) at opening(24) current(24) before repair(24)
 
-// Format 1 has no partition and no term.
+// Format 1 has no partition, term and own number.
 const tableFormatVersion = 2
 
 var errMalformedTable = errors.New("the table of disk positions is malformed")
@@ -54,6 +54,7 @@ func signTable(signer Signer, stamp wire.TableStamp, t table) wire.PositionTable
 		addDiskPosition(&body, entry.Unreadable)
 		body.AddUint32(entry.Term.Partition)
 		body.AddUint64(entry.Term.Term)
+		body.AddUint64(entry.OwnNumber)
 	}
 	certificate, signature := signer.Sign(formatStatement(tableFormatVersion, stamp, body.BytesOrPanic()))
 	signed.AddUint8(tableFormatVersion)
@@ -112,7 +113,7 @@ func verifyTable(signer Signer, stored wire.PositionTable) (table, error) {
 		if !hasHeader || !readDiskPosition(&body, &entry.DiskPosition) || !readDiskPosition(&body, &entry.Unreadable) {
 			return table{}, errMalformedTable
 		}
-		if formatVersion > 1 && (!body.ReadUint32(&entry.Term.Partition) || !body.ReadUint64(&entry.Term.Term)) {
+		if formatVersion > 1 && (!body.ReadUint32(&entry.Term.Partition) || !body.ReadUint64(&entry.Term.Term) || !body.ReadUint64(&entry.OwnNumber)) {
 			return table{}, errMalformedTable
 		}
 		t.entries = append(t.entries, serverEntry{string(serverID), entry})

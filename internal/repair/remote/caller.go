@@ -160,7 +160,7 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 		return fmt.Errorf("status is %q", reply.Status)
 	}
 	switch request.Kind {
-	case wire.KindExchange, wire.KindStatus, wire.KindList, wire.KindSummarize, wire.KindSketch, wire.KindMark:
+	case wire.KindExchange, wire.KindStatus, wire.KindList, wire.KindSummarize, wire.KindSketch, wire.KindMark, wire.KindRefuteMissedWrites:
 		if reply.Kind != request.Kind || reply.Control == nil {
 			return fmt.Errorf("reply has kind %s or no body", reply.Kind)
 		}
