@@ -10,7 +10,8 @@ just afterwards has refilled it, and its server has restarted before a poll. Six
 | The agent's entry | Rule | Why it is sound |
 |---|---|---|
 | Has a term, saved while its opening had a floor | An unknown directory is later if it was opened with a higher term, and has been activated since its last change. | A floor is above every term that existed at its server's start. So an earlier directory gets a higher term only by running again, and `BeforeRepair` shows a run that has not ended in an activation. |
-| Is from a file of cde44df9, which has no numbers and no terms | The directory is marked, but may be [reinstated](reinstated-directories.md), unless the file lists it as replaced. | If the directory is an earlier volume, its replacement's floor has left a higher term on a member. |
+| Is from a file of cde44df9, which has no numbers and no terms | Unless the file lists it as replaced, the directory is later if all members of its groups have kept equal terms. After 10 s it is marked, but may be [reinstated](reinstated-directories.md). | If the directory is an earlier volume, its replacement's floor has left a higher term on a member. |
+| Is from such a file, and another agent has raised the directory's terms | The directory is later. | That agent has accepted it as a source, and has removed the evidence. cde44df9 accepted it too. |
 | Is from such a file, and meets another entry | It never forks. It yields to a numbered directory, unless the file lists that as replaced. | That list is the only order that the file has. The agent keeps it, so a downgrade and a second upgrade lose nothing. |
 
 The entry has the term, and not the floor: a copy of the same opening may have been advanced beyond that floor.

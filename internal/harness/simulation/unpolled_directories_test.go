@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
@@ -72,18 +73,51 @@ func TestStaleReleasedFileLeavesCurrentDisksInService(t *testing.T) {
 	}
 }
 
-// What remains of s1disk-2: the terms that would prove the disks current have been raised since the restart.
+// s1disk-2: the terms that would prove the disks current have been raised since the restart.
 func TestStaleReleasedFileLeavesDisksInServiceThatAnotherAgentIsCatchingUp(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1disk-2", "timeout until all servers are active", func(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	first := s.writeToAll()
+	stale := s.pollAsReleasedAgent(nil)
+	latest := s.refillWithoutPositions(first, s.servers[:8])
+	s.restartAllServers()
+	s.startDefaultAgent()
+	s.waitUntil("a server has a floor", func() bool { return s.servers[0].hasFloor(0) })
+	s.startAgent(agent.Options{Positions: stale})
+	s.requireRecovery(latest)
+}
+
+// s1disk-2: a negative delay starts the other agent first.
+func TestStaleReleasedFileLeavesDisksInServiceWheneverAnotherAgentStarts(t *testing.T) {
+	for delay := -100 * time.Millisecond; delay < 2600*time.Millisecond; delay += 73 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			first := s.writeToAll()
+			stale := s.pollAsReleasedAgent(nil)
+			latest := s.refillWithoutPositions(first, s.servers[:8])
+			s.restartAllServers()
+			options := []agent.Options{{Positions: stale}, {}}
+			if delay < 0 {
+				slices.Reverse(options)
+			}
+			s.startAgent(options[0])
+			s.runFor(delay.Abs())
+			s.startAgent(options[1])
+			s.requireRecovery(latest)
+		})
+	}
+}
+
+// What remains of s1disk-2: the silent member may have the term that shows the disks to be old.
+func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideASilentMember(t *testing.T) {
+	knownbug.ExpectFailure(t, "s1disk-2", "timeout until the disks serve", func(t *testing.T) {
 		s := newDefaultSizeScript(t)
 		first := s.writeToAll()
 		stale := s.pollAsReleasedAgent(nil)
-		latest := s.refillWithoutPositions(first, s.servers[:8])
+		s.refillWithoutPositions(first, s.servers[:8])
 		s.restartAllServers()
-		s.startDefaultAgent()
-		s.waitUntil("a server has a floor", func() bool { return s.servers[0].hasFloor(0) })
+		s.servers[9].crash(true)
 		s.startAgent(agent.Options{Positions: stale})
-		s.requireRecovery(latest)
+		s.waitUntil("the disks serve", s.isServing(s.servers[:8]...))
 	})
 }
 
@@ -105,6 +139,19 @@ func TestReleasedFileShowsOldVolumes(t *testing.T) {
 			s.requireNever("a returned volume answers clients", s.isServing(returned...))
 		})
 	}
+}
+
+// The members with the higher terms return as snapshots, which the file exposes.
+func TestSnapshotsDoNotProveUnknownVolumesCurrent(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	first, returned := s.writeToAll(), s.servers[2:10]
+	takeSnapshots(s.servers[:10]...)
+	s.refillWithoutPositions(first, returned)
+	file := s.pollAsReleasedAgent(nil)
+	restoreSnapshots(s.servers[:2]...)
+	mountVolumes(returned...)
+	s.startAgent(agent.Options{Positions: file})
+	s.requireNever("a returned volume answers clients", s.isServing(returned...))
 }
 
 // The first agent has been upgraded, and the second goes on with release 0.6.0 for a while.

@@ -51,6 +51,10 @@ func (r *Replica) handleReportOpeningTerms(request *wire.Request, reply *wire.Re
 		return status
 	}
 	reply.Terms = &wire.TermsReply{BootID: r.bootID.Load(), Directory: r.assignDirectoryNumber()}
+	reply.Terms.HasRaisedTerm = slices.ContainsFunc(*r.members.Load(), func(index uint32) bool {
+		p := &r.partitions[index]
+		return p.lifecycle.IsComplete() && p.openingTerm != 0 && p.acceptor.Report().Term > p.openingTerm
+	})
 	for _, index := range request.ReportTerms.Partitions {
 		reply.Terms.Reports = append(reply.Terms.Reports, wire.TermReport{Term: r.partitions[index].openingTerm})
 	}

@@ -40,9 +40,9 @@ var (
 		{Kind: KindStore, Status: StatusPreempted, Promise: exclusiveBallot},
 		{Kind: KindInstall},
 		{Kind: KindFetch, Committed: editedVersion, Versions: []Version{low, plainVersion}, OnceCommitted: 0b10},
-		{Kind: KindAdvance, Terms: &TermsReply{1, 2, 3, 4, []TermReport{{TermFloored, 6, 5, false}}, DirectoryNumber{}}},
-		{Kind: KindReinstate, Terms: &TermsReply{1, 2, 3, 4, []TermReport{{TermLost, 6, 0, true}, {TermFloored, 6, 5, true}}, DirectoryNumber{}}},
-		{Kind: KindReportOpeningTerms, Terms: &TermsReply{BootID: 1, Reports: []TermReport{{Term: 2}}, Directory: DirectoryNumber{3, 4}}},
+		{Kind: KindAdvance, Terms: &TermsReply{1, 2, 3, 4, []TermReport{{TermFloored, 6, 5, false}}, DirectoryNumber{}, false}},
+		{Kind: KindReinstate, Terms: &TermsReply{1, 2, 3, 4, []TermReport{{TermLost, 6, 0, true}, {TermFloored, 6, 5, true}}, DirectoryNumber{}, false}},
+		{Kind: KindReportOpeningTerms, Terms: &TermsReply{BootID: 1, Reports: []TermReport{{Term: 2}}, Directory: DirectoryNumber{3, 4}, HasRaisedTerm: true}},
 	}
 )
 

@@ -55,8 +55,11 @@ type TermsReply struct {
 	FloorlessCount uint32       // the server's partitions that are not TermFloored
 	PromiseCount   uint32       // the promises that take memory; see MaxPromiseCount
 	Reports        []TermReport // one for each partition of the request, in order
-	// Directory is zero except in the reply to a ReportOpeningTerms.
-	Directory DirectoryNumber
+
+	// The remaining fields are zero except in the reply to a ReportOpeningTerms.
+
+	Directory     DirectoryNumber
+	HasRaisedTerm bool // a complete partition has a higher term than at the opening
 }
 
 // DirectoryNumber orders the data directories of one server. It is zero while a directory has no number.

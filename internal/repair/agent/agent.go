@@ -75,6 +75,7 @@ type Agent struct {
 	exchanger *positions.Exchanger // nil without Options.Positions
 	// usesOnlyActiveSources is set in a command, which has no saved positions and so cannot detect an old disk.
 	usesOnlyActiveSources bool
+	termComparison        termComparison
 
 	activatedPartitionCount uint64
 	removedVersionCount     uint64
@@ -98,6 +99,7 @@ type watch struct {
 	checkedAt     time.Duration // likewise
 	// mergedOpeningID is the latest opening after whose first poll the agent has merged the servers' tables.
 	mergedOpeningID   uint64
+	mergedAt          time.Duration
 	isMerging         bool
 	hasOldDisk        bool
 	foundOldAt        time.Duration // when the old disk was found, or answered again after oldDiskTimeout
@@ -107,6 +109,8 @@ type watch struct {
 	lateFindingEndsAt time.Duration // see saveLateFinding
 	directoryNumber   wire.DirectoryNumber
 	isNumberRequested bool
+	unorderedBootID   uint64 // of the last directory that has reached orderUnknownDirectory
+	currentBootID     uint64 // of the last one that compareGroupTerms has found current
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 

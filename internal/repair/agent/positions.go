@@ -90,6 +90,7 @@ func (a *Agent) mergePositions(server cluster.Server, watch *watch, openingID ui
 		a.exchanger.MergeAfterRestart(server.ID)
 		a.mergeUnreadableTables(server.ID)
 		watch.mergedOpeningID = openingID
+		watch.mergedAt = a.env.Now()
 		watch.isMerging = false
 		ended.Notify()
 	})
@@ -170,6 +171,9 @@ func (a *Agent) advanceToLaterDirectory(server cluster.Server, watch *watch, sav
 	reported := status.Control.Position
 	isUnknown := saved.IsOtherDirectory(reported) && !isNewDirectory(status.Control) && !a.wasReplaced(server, saved, reported)
 	isUndecided := isUnknown && !watch.hasOldDisk && mayBeRecoveringSource(status.Control)
+	if isUndecided && saved.IsUnnumbered() {
+		return a.orderUnknownDirectory(server, watch, saved, status.Control)
+	}
 	clusterMap := a.env.Store().Map()
 	canAskTerm := saved.Term.Term != 0 && status.Map == clusterMap.ID() && isMemberOf(clusterMap, server, saved.Term.Partition)
 	if !isUndecided || !canAskTerm || !isFirstOpening(reported) {
