@@ -25,7 +25,7 @@ The fourth rule, that a patch checks its guard before it is announced, still has
 | The expected failures of KB7, and `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` | Stricter: those that remain now have to pass. |
 | `TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite`, `TestRepeatedRecoverKeepsAStaleRecordUndecided` | **A behavior went with them.** `recover` reports such a record as "may be stale", and no longer leaves it undecided. [The deletion's entry](deleting-the-old-protocol.md) says so. It lies beyond the fault model. |
 | `TestActivationNeedsNoAgentForTheFirstWrite`, and the first floors in `TestFloorsOfAllPartitionsArriveOverASlowLink` | **A behavior went with them**, on purpose: writes after `finish-upgrade` now wait for an agent. |
-| The dry run in `restore_pending_test.go` | Weaker. A dry run no longer lists a record whose interrupted write no read shows. That matches the code under ballots. |
+| The dry run in `restore_pending_test.go` | Weaker. A dry run no longer lists a record whose interrupted write no read shows. That matched the code under ballots, and [has been fixed since](bugs/dry-run-omits-interrupted-writes.md). |
 | `TestWriteOfUnknownOutcomeIsDatedByItsCall` | Weaker. It tested the simulator's checker, whose `calledAt` has since got `TestWriteWithoutAnEntryExplainsNoReadBeforeItsCall`. |
 | `TestSettleWaitsForACommitThatItsFetchOvertakes` | It probably tests little, because `settle` now installs its choice, and awaits no Commit. |
 | `TestReleasedCookiesNeedNoHandshake` | It covers only cookies of release 0.5.0, which is the only earlier one that can connect. |

@@ -35,7 +35,7 @@ type RestoreOptions struct {
 type Difference struct {
 	Key string `json:"key"`
 	// Reason is the origin of the cluster's value: absent, edited, imported, restored, stale, unknown-history,
-	// other-person, erased or undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
+	// other-person, erased or undecryptable. In a dry run with Overwrite, pending means an identical value that an interrupted write may replace.
 	Reason     string `json:"reason"`
 	Writer     string `json:"writer,omitempty"` // of the cluster's value
 	IsDeleted  bool   `json:"deleted,omitempty"`
@@ -50,6 +50,7 @@ const (
 	ReasonAbsent         = "absent"          // the record was never written in the cluster
 	ReasonUnknownHistory = "unknown-history" // see ErrUnknownHistory
 	ReasonOtherPerson    = "other-person"    // see ErrOtherPerson
+	reasonPending        = "pending"
 )
 
 // ErrOtherPerson means that a restore has finished, except for the lists of charts whose person has changed since the backup.

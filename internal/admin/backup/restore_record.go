@@ -113,6 +113,11 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
 			err = r.writeRecord(ctx, current.Version, record, restored)
 		}
+	case r.isDryRun && overwrite && result.getOutcome() == bulk.OutcomeIdentical:
+		if r.hasInterruptedWrite(ctx, record.Key, current.Version) {
+			result.Reason = reasonPending
+			result.IsReplaced = true
+		}
 	case result.IsReplaced || r.isDryRun:
 	case mayBePending:
 		err = r.fenceVersion(ctx, record, current.Version)
