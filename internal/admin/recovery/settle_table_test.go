@@ -108,3 +108,34 @@ func TestSettledTableRetainsEvictedRequestsThatAreNewerThanTheStableOnes(t *test
 		t.Errorf("the table is %+v, expected the request 2 for its whole retention", table)
 	}
 }
+
+func TestSettledTableRetainsRequestsBesideWrongTimes(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	newTable := func(entryID, evictedID uint64, at time.Time) []byte {
+		table := requesttable.Table{Entries: []requesttable.Entry{requesttable.NewEntry(entryID, at, requesttable.Applied, wire.Version{})}}
+		table.Evicted.AddEntry(new(requesttable.NewEntry(evictedID, at, requesttable.Applied, wire.Version{})))
+		return table.Encode()
+	}
+	disputed, earlier := StoredCandidate{table: newTable(1, 2, now)}, now.Add(-time.Hour)
+	for name, test := range map[string]struct {
+		others    []StoredCandidate
+		adminTime time.Time
+	}{
+		"a fast administrator": {adminTime: now.Add(time.Hour)},
+		"a forged copy of the IDs": {
+			others: []StoredCandidate{{table: newTable(1, 2, earlier)}, {table: newTable(3, 4, earlier), isStable: true}}, adminTime: now,
+		},
+		"a forged time at the end of the range": {
+			others: []StoredCandidate{{table: newTable(3, 4, now.Add((math.MaxInt32-40)*time.Second))}}, adminTime: now,
+		},
+	} {
+		candidates := append([]StoredCandidate{disputed}, test.others...)
+		table := buildSettledTable(candidates, wire.Version{Counter: firstSettledNumber, UnixNano: 1}, test.adminTime)
+		nextTime := now.Add(-time.Minute) // The members' clocks may be slower.
+		table.LowerFutureTimes(nextTime)
+		_, isEvicted := table.Evicted.FindOutcome(2, nextTime)
+		if entry, _ := table.FindEntry(1); !isEvicted || int64(entry.UnixSeconds) < nextTime.Unix() {
+			t.Errorf("%s: the table is %+v, expected the recent requests 1 and 2", name, table)
+		}
+	}
+}

@@ -21,6 +21,8 @@ const (
 	expiryMargin = 2*clockTolerance + stampInterval
 	// maxUnstoredShift exceeds the shift that a slow Prepare causes.
 	maxUnstoredShift = time.Minute
+	// maxLeadSeconds, 17 years, keeps a wrong time far from the point at which the future wraps into the past.
+	maxLeadSeconds = 1 << 29
 
 	// stampOutcome marks the group of evicted requests that encodes a Stamp. Release 0.6.0 keeps it like any other.
 	stampOutcome Outcome = 4
@@ -105,6 +107,24 @@ func AlignRequests(requests []Request, readings ClockReadings) []Request {
 		shiftTime(&aligned[index].UnixSeconds, readings.computeLead(), readings.VotedTime)
 	}
 	return aligned
+}
+
+// RemoveStamp dates the requests of t by the later of the members' and the writer's clock at the stamp.
+// Without a stamp, the correction of the slower clock would otherwise expire them.
+func (t *Table) RemoveStamp() {
+	lead := int32(t.Stamp.writerUnixSeconds - t.Stamp.unixSeconds)
+	t.Stamp = Stamp{}
+	if lead <= int32(clockTolerance/time.Second) {
+		return
+	}
+	t.Entries = slices.Clone(t.Entries)
+	t.Evicted = slices.Clone(t.Evicted)
+	for index := range t.Entries {
+		t.Entries[index].UnixSeconds += uint32(min(lead, maxLeadSeconds))
+	}
+	for index := range t.Evicted {
+		t.Evicted[index].unixSeconds += uint32(min(lead, maxLeadSeconds))
+	}
 }
 
 // needsStamp is false if the horizon protects every request of t, whenever its entry expires.

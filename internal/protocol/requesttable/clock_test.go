@@ -281,3 +281,21 @@ func TestCorrectionOfFastMembersExpiresNoRequestOfAnEarlierRelease(t *testing.T)
 		t.Error("the request has expired at once")
 	}
 }
+
+// s2disk-7
+func TestBackupOfSlowMembersHasTheWritersTimes(t *testing.T) {
+	m := newClockModel(0)
+	readings := m.readClocks()
+	readings.VotedTime = readings.OwnTime.Add(-time.Hour)
+	var table Table
+	table.AlignTimes(readings)
+	table.Entries = append(table.Entries, NewEntry(1, readings.VotedTime, Applied, wire.Version{}))
+	table.Evicted.AddEntry(new(NewEntry(2, readings.VotedTime, Applied, wire.Version{})))
+	exported, _ := Decode(table.Encode())
+	m.now += time.Minute
+	var restored Table
+	restored.AddUnknownRequests(AlignRequests(exported.ListRequests(), m.readClocks()), wire.Version{}, m.readClocks().VotedTime)
+	if count := restored.CountRetainedRequests(m.readClocks().VotedTime); count != 2 {
+		t.Errorf("the restored table retains %d requests, expected 2", count)
+	}
+}

@@ -108,7 +108,7 @@ func (e *EvictedRequests) MergeAtLatestTime(entries []Entry, earliestNow time.Ti
 	entries = slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !entry.needsRetention(earliestNow) })
 	latest := earliestNow
 	for _, entry := range entries {
-		if at := earliestNow.Add(-computeAge(entry.UnixSeconds, earliestNow)); at.After(latest) {
+		if at := earliestNow.Add(min(-computeAge(entry.UnixSeconds, earliestNow), maxLeadSeconds*time.Second)); at.After(latest) {
 			latest = at
 		}
 	}

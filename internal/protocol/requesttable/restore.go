@@ -13,9 +13,11 @@ type Request struct {
 	UnixSeconds uint32
 }
 
-// ListRequests returns the evicted requests, and then the request of each entry, in order.
+// ListRequests returns the evicted requests, and then the request of each entry, in order. Their times need no stamp.
 func (t *Table) ListRequests() (requests []Request) {
-	for _, entry := range append(t.Evicted.ListEntries(), t.Entries...) {
+	unstamped := *t
+	unstamped.RemoveStamp()
+	for _, entry := range append(unstamped.Evicted.ListEntries(), unstamped.Entries...) {
 		requests = append(requests, Request{ID: entry.ID, UnixSeconds: entry.UnixSeconds})
 	}
 	return requests
