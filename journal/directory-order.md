@@ -10,15 +10,16 @@ just afterwards has refilled it, and its server has restarted before a poll. Six
 | The agent's entry | Rule | Why it is sound |
 |---|---|---|
 | Has a term, saved while its opening had a floor | An unknown directory is later if it was opened with a higher term, and has been activated since its last change. | A floor is above every term that existed at its server's start. So an earlier directory gets a higher term only by running again, and `BeforeRepair` shows a run that has not ended in an activation. |
-| Is from a file of cde44df9, which has no numbers and no terms | Unless the file lists it as replaced, the directory is later if all members of its groups have kept equal terms. After 10 s it is marked, but may be [reinstated](reinstated-directories.md). | If the directory is an earlier volume, its replacement's floor has left a higher term on a member. |
+| Is from a file of cde44df9, which has no numbers and no terms | Unless the file lists it as replaced, the directory is later if no member of its groups has a higher term. Missing members get 10 s. Otherwise it is marked, but may be [reinstated](reinstated-directories.md). | If the directory is an earlier volume, its replacement's floor has left a higher term on a member. |
 | Is from such a file, and another agent has raised the directory's terms | The directory is later. | That agent has accepted it as a source, and has removed the evidence. cde44df9 accepted it too. |
 | Is from such a file, and meets another entry | It never forks. It yields to a numbered directory, unless the file lists that as replaced. | That list is the only order that the file has. The agent keeps it, so a downgrade and a second upgrade lose nothing. |
 
 The entry has the term, and not the floor: a copy of the same opening may have been advanced beyond that floor.
 The server reports the term of its opening, because another agent may have raised the current one.
 
-With an entry of cde44df9, copies of unlisted earlier directories are reinstated if all members have equal terms. That needs every member restored from one moment, or lying, or absent during every floor since.
+With an entry of cde44df9, unlisted earlier directories are accepted if every member with a higher term is silent, lying, or has lost its disk. That is case 2 of [KB9](shared-positions.md#what-remains-of-kb9).
 The twin is a file that has missed those replacements, with equal inputs. cde44df9 served both, and the case ends with the agent's first poll.
+Requiring all n members, as a reinstatement does, [stopped a group beside one lost disk](bugs/stale-agent-marks-intact-disks-after-the-upgrade.md).
 
 ## Options that were rejected
 

@@ -107,17 +107,52 @@ func TestStaleReleasedFileLeavesDisksInServiceWheneverAnotherAgentStarts(t *test
 	}
 }
 
-// What remains of s1disk-2: the silent member may have the term that shows the disks to be old.
-func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideASilentMember(t *testing.T) {
+// newStaleFileScript stops all servers after eight refills that the returned file lacks.
+func newStaleFileScript(t *testing.T) (*script, agent.Options) {
+	s := newDefaultSizeScript(t)
+	first := s.writeToAll()
+	stale := s.pollAsReleasedAgent(nil)
+	takeSnapshots(s.servers[9])
+	s.refillWithoutPositions(first, s.servers[:8])
+	for _, server := range s.servers[:10] {
+		server.crash(true)
+	}
+	return s, agent.Options{Positions: stale}
+}
+
+// s2disk-6
+func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAMissingMember(t *testing.T) {
+	for name, startLastMember := range map[string]func(*server){
+		"silent":     func(*server) {},
+		"lost disk":  func(last *server) { wipeDisks(last) },
+		"lower term": func(last *server) { last.restoreLastSnapshot() },
+	} {
+		for _, startInterval := range []time.Duration{0, 4 * time.Second} {
+			t.Run(fmt.Sprintf("%s, starts %v apart", name, startInterval), func(t *testing.T) {
+				s, options := newStaleFileScript(t)
+				s.startAgent(options)
+				startLastMember(s.servers[9])
+				for _, server := range s.servers[:9] {
+					server.start()
+					s.runFor(startInterval)
+				}
+				s.runFor(observationTime)
+				s.require(s.isServing(s.servers[0])() && s.isServing(s.servers[7])(), "the current disks do not serve")
+			})
+		}
+	}
+}
+
+// What remains of s1disk-2: a liar claims the term by which a correct member shows the disks to be old.
+func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAHigherTerm(t *testing.T) {
 	knownbug.ExpectFailure(t, "s1disk-2", "timeout until the disks serve", func(t *testing.T) {
-		s := newDefaultSizeScript(t)
-		first := s.writeToAll()
-		stale := s.pollAsReleasedAgent(nil)
-		s.refillWithoutPositions(first, s.servers[:8])
-		s.restartAllServers()
-		s.servers[9].crash(true)
-		s.startAgent(agent.Options{Positions: stale})
-		s.waitUntil("the disks serve", s.isServing(s.servers[:8]...))
+		s, options := newStaleFileScript(t)
+		for _, server := range s.servers[:10] {
+			server.start()
+		}
+		s.liars[0].raiseTerm(1000)
+		s.startAgent(options)
+		s.waitUntil("the disks serve", s.isServing(s.servers[2:8]...))
 	})
 }
 
@@ -139,6 +174,20 @@ func TestReleasedFileShowsOldVolumes(t *testing.T) {
 			s.requireNever("a returned volume answers clients", s.isServing(returned...))
 		})
 	}
+}
+
+// No member has a higher term than the volumes of the second half.
+func TestReleasedFileShowsVolumesThatWereReplacedInHalves(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	latest := s.writeToAll()
+	for half := range slices.Chunk(s.servers[:10], 5) {
+		takeSnapshots(half...)
+		latest = s.refillWithoutPositions(latest, half)
+	}
+	file := s.pollAsReleasedAgent(nil)
+	mountVolumes(s.servers[:10]...)
+	s.startAgent(agent.Options{Positions: file})
+	s.requireNever("a returned volume answers clients", s.isServing(s.servers[:10]...))
 }
 
 // The members with the higher terms return as snapshots, which the file exposes.

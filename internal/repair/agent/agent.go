@@ -99,7 +99,6 @@ type watch struct {
 	checkedAt     time.Duration // likewise
 	// mergedOpeningID is the latest opening after whose first poll the agent has merged the servers' tables.
 	mergedOpeningID   uint64
-	mergedAt          time.Duration
 	isMerging         bool
 	hasOldDisk        bool
 	foundOldAt        time.Duration // when the old disk was found, or answered again after oldDiskTimeout
@@ -109,8 +108,7 @@ type watch struct {
 	lateFindingEndsAt time.Duration // see saveLateFinding
 	directoryNumber   wire.DirectoryNumber
 	isNumberRequested bool
-	unorderedBootID   uint64 // of the last directory that has reached orderUnknownDirectory
-	currentBootID     uint64 // of the last one that compareGroupTerms has found current
+	unordered         unorderedDirectory
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 

@@ -90,7 +90,6 @@ func (a *Agent) mergePositions(server cluster.Server, watch *watch, openingID ui
 		a.exchanger.MergeAfterRestart(server.ID)
 		a.mergeUnreadableTables(server.ID)
 		watch.mergedOpeningID = openingID
-		watch.mergedAt = a.env.Now()
 		watch.isMerging = false
 		ended.Notify()
 	})
