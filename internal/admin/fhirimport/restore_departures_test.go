@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/chart"
@@ -155,4 +156,22 @@ func TestRestoreAfterLostDisksMarksAVacatedListWhosePatientHasReturned(t *testin
 		c.checkIncompleteMark(formatKey(0), false)
 		c.CheckLists("latex")
 	}
+}
+
+// s2client-fuzzer: the list's ledger has survived, and so has no entry for the repeated unbind to remove.
+func TestUnbindThatIsRepeatedAfterLostDisksLeavesItsGap(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	saved := c.beginBackup().Finish()
+	returning := c.newImport("north", formatAllergy("b", 0, "soy"))
+	requireNoError(t, c.unbindUnderLock())
+	c.checkError(returning, nil)
+	c.checkIncompleteMark(formatKey(0), true)
+
+	c.loseRecords(formatKey(0), formatSourceKey("north"), formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("0"))))
+	c.restoreUnlessOtherPerson(saved)
+	c.checkError(c.newImport("north").resolveConflicts(merge.KeepStored, c.listOpenConflicts("north")...), nil)
+	requireNoError(t, c.unbindUnderLock())
+	c.checkError(returning, nil)
+	c.checkIncompleteMark(formatKey(0), true)
 }
