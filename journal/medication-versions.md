@@ -19,10 +19,12 @@ Such evidence is any of these:
 
 - A versioned reference, or a row that only release 0.6.0 or an earlier one has stated, because those removed the version. The latter counts only if the drug or its strength changes.
 - An open statement of unknown order, or an operator's rejection of one. The row remembers that until an ordered export states the resource.
+  It also remembers an undo that has pinned the entry or has reverted only the row, because a client can write an earlier list.
 - An unfinished import that is later than the row's last run. While that or an open statement may have a newer prescription, no pin of it ends.
 - In an undo, a run after the first one whose change of the Medication the undo takes back.
 
 A versioned reference names what its author saw, also in an entry that the merge writes. No copy has another version than its reference names, unless that pair was accepted.
+A copy's ingredient that the list lacks becomes an unknown one.
 
 The last row is an induction: a client's write applies to the list as it is, and each later merge either leaves the Medication or pins the entry. So the ledger needs no record of what each author saw.
 If import knows that the version differs but lacks its text, the copy is a Medication that names no drug. No resolution can then serve a wrong strength.

@@ -216,3 +216,46 @@ func TestRepetitionOfAnUndoneRunGivesALaterDoseItsMedication(t *testing.T) {
 		c.checkOrders(false, "4 of 1mg")
 	}
 }
+
+func TestUndoBesideAnInterruptedImportGivesADoseNoOtherMedication(t *testing.T) {
+	c := newClusterWithOrder(t, "5", "1mg")
+	c.killBeforeWrite(c.newImport("north", formatMedication("m", "10mg"), formatDosedRequest("r", "1", "m")), getLedgerKey(requestKey))
+	c.checkError(c.newImport("north", formatAllergy("a", 0, "latex")), nil) // with AllowsGap
+	_, err := c.undoRun("north-3")
+	requireNoError(t, err)
+	c.checkOrders(true, "5 of 1mg")
+}
+
+func TestDoseThatAnUndoHasPinnedFollowsNoMedicationAfterARollback(t *testing.T) {
+	c := newClusterWithOrder(t, "5", "1mg")
+	earlierValue := c.Memory.Records[requestKey].Value
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatDosedRequest("r", "1", "m")))
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg")))
+	c.checkUndo("north-2", 1)
+	c.Memory.EditValue(requestKey, true, func([]byte) []byte { return earlierValue })
+	c.checkError(c.newImport("north", formatAllergy("a", 0, "latex")), nil)
+	c.resolveAll(merge.TakeSource, bothChanged)
+	c.checkOrders(true, "5 of 1mg")
+}
+
+func TestDoseThatARollbackHasRevertedBeforeAnUndoFollowsNoMedication(t *testing.T) {
+	c := newClusterWithOrder(t, "5", "1mg")
+	earlierValue := c.Memory.Records[requestKey].Value
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatDosedRequest("r", "1", "m")))
+	c.Memory.EditValue(requestKey, true, func([]byte) []byte { return earlierValue })
+	c.checkError(c.newImport("north", formatMedication("m", "10mg")), nil)
+	for range 2 {
+		_, err := c.undoRun("north-2")
+		requireNoError(t, err)
+	}
+	c.resolveAll(merge.TakeSource, bothChanged)
+	c.checkOrders(true, "5 of 1mg")
+}
+
+func TestCopyOfAMedicationGetsNoIngredientThatArrivesLater(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkError(c.newImport("north", compoundLine, formatDosedRequest("r", "5", "m")), nil)
+	c.editRequestList(0, "4")
+	c.checkError(c.newImport("north", formatMedication("m", "10mg")), nil)
+	c.checkOrders(true, "4 of compound of unknown")
+}

@@ -36,6 +36,7 @@ type drugSource struct {
 	name       string
 	statements map[fhir.Name][]drugStatement
 	runIDs     []string // that can be undone
+	keptOrders []string // the names of the prescriptions that an operator has declared newer than an unordered one
 }
 
 func (s *drugSource) getStatement(name fhir.Name) (last drugStatement) {
@@ -289,12 +290,32 @@ func (m *drugModel) resolveConflicts() {
 		next.Resolutions[conflict.WithoutDetail()] = resolution
 		if resolution == merge.TakeSource {
 			m.recordSourceDrugs(source, true) // the operator asks for the source's state, which an undo may have made
+			m.recordApprovedVersion(source, conflict)
+		} else if conflict.Reason == merge.ReasonUnknownOrder {
+			source.keptOrders = append(source.keptOrders, conflict.Resource)
 		}
 	}
 	runID := m.runCommand(source, next)
 	for conflict := range next.Resolutions {
 		if conflict.Reason == merge.ReasonUnknownOrder && fhir.Name(conflict.Resource).IsMedication() {
 			m.recordDecidedMedication(source, conflict, runID)
+		}
+	}
+}
+
+// recordApprovedVersion makes the operator an author of the pair that a conflict about a Medication's version shows,
+// and of a kept prescription with the current Medication.
+func (m *drugModel) recordApprovedVersion(source *drugSource, conflict merge.Conflict) {
+	for _, entry := range fhir.ParseBundle(m.Memory.Records[requestKey].Value).Entries {
+		isNamed := entry.GetFullURL() == fhir.FormatFullURL(source.name, fhir.Name(conflict.Resource))
+		dose := rawjson.SplitObject(entry.GetResource()).GetString("language")
+		if isNamed && conflict.Detail == merge.DetailMedicationVersion {
+			m.seenDrugs[dose] = append(m.seenDrugs[dose], m.readDrugs()[dose])
+		}
+		for _, order := range source.statements[fhir.Name(conflict.Resource)] {
+			if isNamed && order.label == dose && slices.Contains(source.keptOrders, conflict.Resource) {
+				m.seenDrugs[dose] = append(m.seenDrugs[dose], source.formatDrug(order.medicationID))
+			}
 		}
 	}
 }

@@ -76,6 +76,7 @@ func (c *Cluster) Undo(
 	r.bindings = r.newBindingStage(identity.Coverage{})
 	defer r.bindings.close()
 	defer r.listTypes.close()
+	r.source.UnfinishedRun = r.findLastUnfinishedImport(run{})
 	if err := r.planUndo(ctx, number, isRepeated); err != nil {
 		return r.result, err
 	}

@@ -75,7 +75,8 @@ type Statement struct {
 	Text  []byte // may be nil also for a present resource
 	// IsContradicted means that an export which arrived after this unordered statement had the row's state again.
 	IsContradicted bool
-	// IsKept means that an operator has preferred this state to an unordered or incomplete one, which may be newer.
+	// IsKept means that this state may not belong to the source's current Medications: an operator has preferred it
+	// to an unordered one, or an undo has pinned its entry or has reverted the state alone.
 	IsKept   bool
 	Evidence identity.Evidence // no merge uses it
 }

@@ -53,6 +53,7 @@ func (m *merger) pinMedications() (hasPinned bool) {
 		return false
 	}
 	names := m.indexOwnEntries()
+	m.keepUnwrittenReversions()
 	getResolver := sync.OnceValue(func() fhirapi.MedicationResolver {
 		return fhirapi.NewMedicationResolver(fhirapi.ListName{PatientID: chart.ParsePatientID(m.Key), Type: path.Base(m.Key)}, m.bundle)
 	})
@@ -88,6 +89,19 @@ func (m *merger) pinMedications() (hasPinned bool) {
 		}
 	}
 	return hasPinned
+}
+
+// keepUnwrittenReversions sets IsKept for each prescription whose state an undo reverts without a write of its entry.
+// No check then compares that state with the Medications, and a client may have written the same text.
+func (m *merger) keepUnwrittenReversions() {
+	for name, earlier := range m.Ledger.Rows {
+		row, hasRow := m.rows[name]
+		isReverted := earlier.IsKept || !row.State.Digest.HasSameContent(earlier.State.Digest)
+		if m.IsUndo && hasRow && isReverted && !row.State.Digest.IsZero() && !name.IsMedication() && !m.isWritten(name) {
+			row.IsKept = true
+			m.rows[name] = row
+		}
+	}
 }
 
 // combineTexts returns the union of texts and preferred.
@@ -385,7 +399,9 @@ func (m *merger) containMedications(entry *fhir.Entry, name fhir.Name, seenTexts
 		} else if medication := m.findEntry(newRemoval(target)); medication != nil {
 			copied = medication.GetResource()
 		}
-		if isDirect && m.isUnapprovedVersion(name, reference, copied) { // the copy would hide that conflict
+		isMissingIngredient := !isDirect && copied == nil // its reference would get whichever version arrives
+		hidesConflict := isDirect && m.isUnapprovedVersion(name, reference, copied)
+		if isMissingIngredient || hidesConflict {
 			return fhir.FormatUnknownMedication(target)
 		}
 		return copied
@@ -415,6 +431,7 @@ func (m *merger) pinEntry(entry *fhir.Entry, name fhir.Name, text []byte, hasOwn
 	} else if hasSourceText {
 		row.Text = entry.GetResource()
 	}
+	row.IsKept = row.IsKept || m.IsUndo // a client's write of an earlier list can remove the pin
 	m.applyChange(entry, newStoredChange(name, description.Digest, text))
 	m.rows[name] = row
 	switch base := m.bases[name]; {
