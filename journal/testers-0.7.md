@@ -37,7 +37,7 @@ At d8e55802, 158 of 163 controls passed. Those of core-6, fhir-15, fhir-16, rest
 
 ## Untried leads
 
-- **Revocation:** wiped servers may satisfy an archive's request for the list. An indexed host without a record is skipped. A liar that has just joined may block `cluster apply`. `key activate` accepts an unpublished key after lost disks (seen once).
+- **Revocation:** wiped servers may satisfy an archive's request for the list. An indexed host without a record is skipped. A liar that has just joined may block `cluster apply`.
 - **Writes:** a correct member with a very long pending list may be asked without end. `settle` may date evicted IDs too early. Slow readers may exhaust a server's budget for replies.
 - **Disks:** A server on a full disk keeps its table of positions only in memory. No tester has tried [the order of directories](directory-order.md) or [missed writes](missed-writes.md).
 - **History:** the three leads were real: [old archive volumes](bugs/outdated-archive-served-the-former-chart.md), [slow clocks](bugs/wrong-server-clocks-misdated-a-version.md) and [a soak's missing values](bugs/map-change-beside-a-silent-server-lost-values.md).
