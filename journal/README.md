@@ -110,6 +110,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [The list of erasures is the authority for every reader](erasure-digest.md)
 - [A chart's history withholds a patient who has left it](departures.md)
 - [What history and revert may conclude](history-evidence.md)
+- [Which limits of erasure, history and revert are necessary](history-limits.md)
 
 ## Gateway and interfaces
 

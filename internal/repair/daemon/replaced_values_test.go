@@ -14,7 +14,7 @@ import (
 	"pickett.example/maskstore/internal/repair/agent"
 )
 
-// 0.6 repair-6. The agent lists one record at a time, and its anti-entropy, which samples records, never runs.
+// 0.6 repair-6. The first agent lists one record at a time, and its anti-entropy, which samples records, never runs.
 func TestVersionThatIsPendingOnEveryMemberIsCommitted(t *testing.T) {
 	f := startFixture(t, 1, 1)
 	_, err := f.openClient(f.ClientConfigPath()).Put(t.Context(), "allergies", []byte("none"))
@@ -26,15 +26,25 @@ func TestVersionThatIsPendingOnEveryMemberIsCommitted(t *testing.T) {
 	}
 	options := agent.Options{AntiEntropyInterval: time.Hour, CommitSweepInterval: 100 * time.Millisecond, PageSize: 1}
 	writes.connection.Go(agent.New(writes.connection, options).Run)
-	for _, server := range f.Servers {
+	waitForCommits := func(expectedCount int) {
 		f.waitUntil(func() error {
-			reply, err := callServer(writes.connection, server, wire.Request{Kind: wire.KindRead, Record: writes.record, Cursor: wire.MaxVersion})
-			if err == nil && reply.Committed.Digest != sha256.Sum256([]byte("acknowledged 0")) {
-				err = fmt.Errorf("%s has committed %v, expected the version that all members hold", server.ID, reply.Committed)
+			var uncommitted []string
+			for _, server := range f.Servers {
+				reply, err := callServer(writes.connection, server, wire.Request{Kind: wire.KindRead, Record: writes.record, Cursor: wire.MaxVersion})
+				if err != nil || reply.Committed.Digest != sha256.Sum256([]byte("acknowledged 0")) {
+					uncommitted = append(uncommitted, server.ID)
+				}
 			}
-			return err
+			if len(f.Servers)-len(uncommitted) < expectedCount {
+				return fmt.Errorf("%v have not committed the version that all members hold, expected %d members that have", uncommitted, expectedCount)
+			}
+			return nil
 		})
 	}
+	waitForCommits(f.Map().Thresholds().WriteQuorum)
+	// The read sends no Commit to a member that is slow to answer. Its summary then differs, so anti-entropy repairs it.
+	f.requireSuccess(f.RepairAgents[0].Start())
+	waitForCommits(len(f.Servers))
 }
 
 // 0.6 cluster-2. Servers delete the copies outside their groups when they install a map without previous servers.
