@@ -144,6 +144,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 	types := r.plan.Types // scanLegacyLists replaces the plan
 	for _, phase := range []func(context.Context) error{
 		r.bindings.storeBindings,
+		r.bindings.trackRestoredMarks,
 		r.bindings.reportBindingConflicts,
 		r.bindings.setGapMarks,
 		r.mergeChanges,

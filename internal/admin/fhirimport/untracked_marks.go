@@ -1,0 +1,101 @@
+package fhirimport
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/fhirapi"
+)
+
+// This file finds the marks that a binding's MarkedKeys lack after a restore. See journal/untracked-marks.md.
+
+// trackRestoredMarks adds each such mark to its binding. The mark's cause is lost, so it becomes a gap, unless the source
+// has never exported the list's type. Then only a merge can have set it, and updateGapMarks clears it unless one is open.
+func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
+	awaitsImports := s.state.hasRestoredLedger() && !s.source.ConfirmsLedger
+	if !s.hasRestoredLists || awaitsImports || s.options.IsDryRun {
+		return nil
+	}
+	exportedTypes := s.listExportedTypes()
+	types := mergeKeys(exportedTypes, fhirapi.ListWritableTypes())
+	var lastExport order.Export
+	for _, past := range s.state.PastExports {
+		if past.Export.Sequence > lastExport.Sequence {
+			lastExport = past.Export
+		}
+	}
+	return visitShards(ctx, s.options.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
+		stored, encodedBytes, err := s.readShard(ctx, shard)
+		if err != nil {
+			return 0, err
+		}
+		untrackedKeys, err := s.findUntrackedKeys(ctx, stored.Bindings, types)
+		if err != nil || len(untrackedKeys) == 0 {
+			return encodedBytes, err
+		}
+		s.addShard(&s.gapShards, shard)
+		s.addShard(&s.conflictShards, shard)
+		return encodedBytes, s.updateShard(ctx, shard, func(current *ledgerShard) error {
+			for patient, keys := range untrackedKeys {
+				binding := current.Bindings[patient]
+				binding.MarkedKeys = mergeKeys(binding.MarkedKeys, keys)
+				for _, key := range keys {
+					if gap := (identity.Gap{Export: lastExport, Type: path.Base(key), Cause: identity.Unrepeatable}); slices.Contains(exportedTypes, gap.Type) {
+						binding.Gaps = identity.AddGap(binding.Gaps, gap)
+					}
+				}
+				s.updateGaps(patient, &binding)
+				current.Bindings[patient] = binding
+			}
+			return nil
+		})
+	})
+}
+
+// listExportedTypes returns the types of the lists that the source's exports have had or covered, without Patient.
+func (s *bindingStage) listExportedTypes() []string {
+	types := slices.AppendSeq(slices.Collect(maps.Keys(s.state.Coverage)), maps.Keys(s.result.EntryCounts))
+	for _, past := range s.state.Runs {
+		types = slices.AppendSeq(append(types, past.CompleteTypes...), maps.Keys(past.Coverage))
+	}
+	return slices.DeleteFunc(types, func(resourceType string) bool {
+		return resourceType == "Patient" || !slices.Contains(chart.ResourceTypes, resourceType)
+	})
+}
+
+// findUntrackedKeys returns, by patient, the keys of the lists of types that have the patient's mark, and that the
+// binding's MarkedKeys lack. It reads the charts that the patient has had during the runs that can be undone.
+func (s *bindingStage) findUntrackedKeys(
+	ctx context.Context, bindings bindingMap, types []string,
+) (map[fhir.SourcePatient][]string, error) {
+	untrackedKeys := map[fhir.SourcePatient][]string{}
+	for patient, binding := range bindings {
+		chartIDs := binding.ListHeldCharts()
+		for _, revision := range binding.History {
+			chartIDs = mergeKeys(chartIDs, revision.Previous.ListHeldCharts())
+		}
+		for _, chartID := range chartIDs {
+			for _, resourceType := range types {
+				key := chart.FormatKey(chartID, resourceType)
+				if slices.Contains(binding.MarkedKeys, key) {
+					continue
+				}
+				list, err := s.store.ReadIfDecryptable(ctx, key)
+				if err != nil {
+					return nil, err
+				}
+				if provenance.Decode(list.Plaintext).IsIncomplete(formatMarkOwner(s.source.Name, patient)) {
+					untrackedKeys[patient] = append(untrackedKeys[patient], key)
+				}
+			}
+		}
+	}
+	return untrackedKeys, nil
+}

@@ -1,0 +1,114 @@
+package fhirimport
+
+import (
+	"fmt"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+)
+
+// runForEachLoss calls run in a subtest for each subset of the records that describe the allergies of chart 0.
+func runForEachLoss(t *testing.T, run func(t *testing.T, lostKeys []string)) {
+	keys := []string{
+		formatKey(0), formatNorthShardKey(), formatChartShardKey(plan.GetShard("0")),
+		formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("0"))),
+	}
+	for lostSet := range 1 << len(keys) {
+		lostKeys := []string{formatSourceKey("north")}
+		for index, key := range keys {
+			if lostSet&(1<<index) != 0 {
+				lostKeys = append(lostKeys, key)
+			}
+		}
+		t.Run(fmt.Sprintf("%04b", lostSet), func(t *testing.T) {
+			t.Parallel()
+			run(t, lostKeys)
+		})
+	}
+}
+
+// keepConflicts resolves the conflicts of north that have reason with KeepStored.
+func (c *testCluster) keepConflicts(reason merge.Reason) {
+	c.t.Helper()
+	_, conflicts, err := c.runImport(c.t.Context(), c.newImport("north"))
+	requireNoError(c.t, err)
+	var kept []merge.Conflict
+	for _, conflict := range conflicts {
+		if conflict.Reason == reason {
+			kept = append(kept, conflict)
+		}
+	}
+	c.checkError(c.newImport("north").resolveConflicts(merge.KeepStored, kept...), nil)
+}
+
+// s2chart-13, s2chart-14
+func TestGapOfAnUnbindLastsUntilACompleteExportAfterLostDisks(t *testing.T) {
+	t.Parallel()
+	runForEachLoss(t, func(t *testing.T, lostKeys []string) {
+		c := newNamedChartOfA(t)
+		saved := c.beginBackup().Finish()
+		patient, egg := formatPatient(0, "A", 1940), formatAllergy("b", 0, "egg")
+		incremental := c.newImport("north", patient, egg)
+		unbindAndImport := func() {
+			requireNoError(t, c.unbindUnderLock())
+			c.checkError(incremental, nil)
+			c.checkIncompleteMark(formatKey(0), true)
+		}
+		unbindAndImport()
+		c.loseRecords(lostKeys...)
+		c.restoreUnlessOtherPerson(saved)
+		c.keepConflicts(merge.ReasonRestored)
+		unbindAndImport()
+		c.checkConflicts(c.newImport("north", patient, egg, formatAllergy("a", 0, "latex")).markComplete())
+		c.checkIncompleteMark(formatKey(0), false)
+	})
+}
+
+// s2chart-14
+func TestUntrackedMarkRequiresACompleteExport(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	saved := c.beginBackup().Finish()
+	patient := formatPatient(0, "A", 1940)
+	requireNoError(t, c.unbindUnderLock())
+	c.checkError(c.newImport("north", patient), nil)
+	c.loseRecords(formatSourceKey("north"), formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("0"))))
+	c.restoreUnlessOtherPerson(saved)
+	c.keepConflicts(merge.ReasonRestored)
+	c.checkIncompleteMark(formatKey(0), true)
+	c.checkSourceReasons("north", merge.ReasonOutOfDate)
+	c.checkConflicts(c.newImport("north", patient, formatAllergy("a", 0, "latex")).markComplete())
+	c.checkIncompleteMark(formatKey(0), false)
+}
+
+// s2chart-14, s2chart-15
+func TestMarksOfAResolvedMergeEndAfterLostDisks(t *testing.T) {
+	t.Parallel()
+	for _, precedesBackup := range []bool{false, true} {
+		runForEachLoss(t, func(t *testing.T, lostKeys []string) {
+			c := newNamedChartOfA(t)
+			lines := []string{formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex"), formatPatient(1, "A", 1940)}
+			c.checkConflicts(c.newImport("north", lines...))
+			var saved *backup.Backup
+			if !precedesBackup {
+				saved = c.beginBackup().Finish()
+			}
+			c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
+			prescriptionsKey := formatListKey(0, "MedicationRequest")
+			if precedesBackup {
+				saved = c.beginBackup().Finish()
+				c.keepConflicts(patientMerged)
+				lostKeys = append(lostKeys, prescriptionsKey)
+			}
+			c.loseRecords(lostKeys...)
+			c.restoreUnlessOtherPerson(saved)
+			c.keepConflicts(merge.ReasonRestored)
+			c.checkConflicts(c.newImport("north", lines...).markComplete())
+			c.checkIncompleteMark(formatKey(0), false)
+			c.checkIncompleteMark(prescriptionsKey, false)
+		})
+	}
+}
