@@ -42,6 +42,7 @@ type Difference struct {
 	IsReplaced bool   `json:"replaced"`
 
 	isMarked     bool     // see bulk.Counts.Marked
+	isFiltered   bool     // see bulk.LedgerGuard.RemoveErasedEntries; false once an operator has accepted the list
 	unprovenKeys []string // of the lists that got the mark of provenance.RestoreOwner before this Patient was written
 }
 
@@ -169,6 +170,7 @@ type tally struct {
 	unknownCount    int
 	reassignedCount int // without counts.Marked
 	unprovenKeys    []string
+	filteredKeys    []string
 }
 
 func newTally(options RestoreOptions, recordCount int64) *tally {
@@ -186,6 +188,9 @@ func (t *tally) addDifference(difference Difference) error {
 		t.counts.Marked++
 	} else if difference.Reason == ReasonOtherPerson {
 		t.reassignedCount++
+	}
+	if difference.isFiltered {
+		t.filteredKeys = append(t.filteredKeys, difference.Key)
 	}
 	t.unprovenKeys = append(t.unprovenKeys, difference.unprovenKeys...)
 	_ = t.bar.Add(1)
@@ -212,6 +217,9 @@ func (t *tally) checkMarkedLists() error {
 	case len(t.unprovenKeys) > 0:
 		return fmt.Errorf("%d records keep their values, and no surviving record shows whose these newer lists are: %s: %w",
 			t.counts.Marked, joinFirstItems(t.unprovenKeys), ErrMarkedLists)
+	case len(t.filteredKeys) > 0:
+		return fmt.Errorf("%d records keep their values, and these lists were restored without an erased patient's entries: %s: %w",
+			t.counts.Marked, joinFirstItems(t.filteredKeys), ErrMarkedLists)
 	case t.counts.Marked > 0:
 		return fmt.Errorf("%d records keep their values: %w", t.counts.Marked, ErrMarkedLists)
 	}

@@ -73,8 +73,12 @@ func confirmReplacement(unconfirmed, found Difference) Difference {
 }
 
 func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record, overwrite, mayBePending bool) (Difference, error) {
-	restored := r.newProvenance(record)
 	current, err := r.Records.Read(ctx, record.Key)
+	isFiltered := false
+	if !hasSameValue(current, record) { // See LedgerGuard.ListErasedLeftovers for the other case.
+		record.Plaintext, isFiltered = r.guard.RemoveErasedEntries(record.Plaintext)
+	}
+	restored := r.newProvenance(record)
 	result := r.compareRecords(current, record, restored, overwrite)
 	if errors.Is(err, records.ErrUndecryptable) && (overwrite || r.isDryRun) {
 		difference := Difference{Key: record.Key, Reason: "undecryptable", IsReplaced: overwrite}
@@ -94,6 +98,8 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 			result.unprovenKeys, err = r.markUnprovenLists(ctx, record.Key)
 		}
 	}
+	awaitsReview := result.needsWrite || provenance.Decode(current.Plaintext).IsIncomplete(provenance.RestoreOwner)
+	result.isFiltered = isFiltered && awaitsReview && !r.isDryRun
 	switch {
 	case err != nil:
 	case result.needsWrite && !r.isDryRun:

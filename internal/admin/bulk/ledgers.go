@@ -76,6 +76,9 @@ type LedgerGuard interface {
 	// IsReassigned reports whether the record with key belongs to a chart whose lists in the backup may be another person's.
 	// isOutdated is that of RestoredWrite.
 	IsReassigned(ctx context.Context, key string, isOutdated bool) (bool, error)
+	// RemoveErasedEntries returns a list of the backup without the entries of Restore.ErasedPatients, and with the mark of
+	// provenance.RestoreOwner. It changes nothing unless other entries remain.
+	RemoveErasedEntries(list envelope.Plaintext) (_ envelope.Plaintext, isChanged bool)
 	// PrecedesReturn reports whether the backup's list with key is empty because a patient had left, who has entered the chart again.
 	PrecedesReturn(key string) bool
 	// PrepareSkip precedes the skip of such a record, saved, in place of which the cluster keeps the older record current.

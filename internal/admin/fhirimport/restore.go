@@ -80,7 +80,7 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 		evidence:  map[string]chartEvidence{},
 
 		savedReassignments: map[string]int64{},
-		hasErasedEntries:   map[string]bool{},
+		erasedRows:         map[string][]erasedRows{},
 		savedMembers:       map[string][]savedMember{},
 	}
 	if err := guard.checkUnfinishedBindingChanges(ctx); err != nil {
@@ -106,7 +106,9 @@ type ledgerGuard struct {
 
 	contradictedCharts sync.Map         // has those of foreignCharts that provably have another person
 	savedReassignments map[string]int64 // the backup's identity.Chart.ReassignedAt by chart ID, unless it is 0
-	hasErasedEntries   map[string]bool  // by the key of a list of the backup; see addErasedLists
+
+	erasedRows   map[string][]erasedRows // by the key of a list of the backup; see addErasedLists
+	filteredKeys sync.Map                // has the keys for which RemoveErasedEntries has removed those
 
 	savedMembers    map[string][]savedMember // by chart ID; empty without Overwrite
 	boundCharts     sync.Map                 // has a *boundCharts for the key of each ledger shard that hasLeftChart has read
@@ -133,7 +135,7 @@ func (s *ledgerGuard) FinishRecord(ctx context.Context, key string, outcome bulk
 	if strings.HasPrefix(key, "Patient/") && keepsOtherValue {
 		s.hasSkippedList.Store(true)
 	}
-	if s.hasErasedEntries[key] && outcome == bulk.OutcomeIdentical {
+	if s.returnsErasedEntries(key) && outcome == bulk.OutcomeIdentical {
 		return s.checkErasedLeftover(ctx, key)
 	}
 	source, path := bulk.ParseStateKey(key)

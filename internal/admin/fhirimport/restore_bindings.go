@@ -86,7 +86,7 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string, isOutdated b
 	if chartID == "" {
 		return false, nil
 	}
-	if _, isForeign := s.foreignCharts.Load(chartID); isForeign || s.hasErasedEntries[key] {
+	if _, isForeign := s.foreignCharts.Load(chartID); isForeign || s.returnsErasedEntries(key) {
 		return true, nil
 	}
 	if _, isVacated := s.vacatedCharts.Load(chartID); isVacated && chart.IsPatientKey(key) {

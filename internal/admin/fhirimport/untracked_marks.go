@@ -47,7 +47,8 @@ func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
 				binding := current.Bindings[patient]
 				binding.MarkedKeys = mergeKeys(binding.MarkedKeys, keys)
 				for _, key := range keys {
-					if gap := (identity.Gap{Export: lastExport, Type: path.Base(key), Cause: identity.Unrepeatable}); slices.Contains(exportedTypes, gap.Type) {
+					gap := identity.Gap{Export: lastExport, Type: path.Base(key), Cause: identity.Unrepeatable}
+					if slices.Contains(exportedTypes, gap.Type) {
 						binding.Gaps = identity.AddGap(binding.Gaps, gap)
 					}
 				}

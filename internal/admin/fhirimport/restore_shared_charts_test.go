@@ -1,0 +1,77 @@
+package fhirimport
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+)
+
+// addClientAllergy appends an entry without a fullUrl to the allergies of the chart with chartID.
+func (c *testCluster) addClientAllergy(chartID int, code string) {
+	c.Memory.EditValue(formatKey(chartID), false, func(value []byte) []byte {
+		entry := `,{"resource":` + formatAllergy(code, chartID, code) + "}]}"
+		return append(slices.Clone(value[:len(value)-len("]}")]), entry...)
+	})
+}
+
+// s2chart-5
+func TestRestoreReturnsASharedListWithoutTheErasedPatientsEntries(t *testing.T) {
+	t.Parallel()
+	f := misfiledFixture{erasureFixture: erasureFixture{testCluster: newNamedCluster(t, "first")}}
+	f.eraser = f.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,2"))
+	f.addClientAllergy(2, "peanut")
+	f.earlier = f.beginBackup().Finish()
+	f.movePatient()
+	f.erasePatient()
+	target, restorer := f.newRestorer(t)
+	for _, options := range []backup.RestoreOptions{{}, {}, {Overwrite: true}} {
+		if _, err := restorer.Restore(t.Context(), f.earlier, options); !errors.Is(err, backup.ErrMarkedLists) {
+			t.Errorf("error = %v, expected ErrMarkedLists", err)
+		}
+		target.checkErased()
+		target.checkCodes(formatKey(2), "peanut")
+		target.checkIncompleteMark(formatKey(2), true)
+	}
+	_, err := target.unbindPatientOfNorth("7")
+	requireNoError(t, err)
+	target.checkIncompleteMark(formatKey(2), true)
+	_, err = restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{KeepsStored: true, Keys: []string{formatKey(2)}})
+	requireNoError(t, err)
+	target.checkCodes(formatKey(2), "peanut")
+}
+
+func TestRemovalOfErasedEntriesCoversUnmarkedEntriesAndMedications(t *testing.T) {
+	t.Parallel()
+	newEntry := func(source, name, reference string) *fhir.Entry {
+		resourceType, id, _ := strings.Cut(name, "/")
+		text := `{"resourceType":"` + resourceType + `","id":"` + id + `"`
+		if reference != "" {
+			text += `,"medicationReference":{"reference":"` + reference + `"}`
+		}
+		if source == "" {
+			return fhir.NewEntry("urn:uuid:"+id, []byte(text+"}"))
+		}
+		return fhir.NewEntry(fhir.FormatFullURL(source, fhir.Name(name)), []byte(text+"}"))
+	}
+	kept := []*fhir.Entry{
+		newEntry("north", "MedicationRequest/1", "Medication/a"), newEntry("north", "Medication/a", ""),
+		newEntry("", "MedicationRequest/3", "Medication/b"), newEntry("south", "Medication/b", ""),
+	}
+	entries := append(slices.Clone(kept),
+		newEntry("south", "MedicationRequest/1", "Medication/a"), newEntry("south", "Medication/a", ""), newEntry("", "MedicationRequest/2", ""))
+	erased := erasedRows{source: "south", rows: map[fhir.Name]merge.Row{"MedicationRequest/1": {}, "MedicationRequest/2": {}}}
+	if remaining, ok := erased.removeEntries(entries); !ok || !slices.Equal(remaining, kept) {
+		t.Errorf("%d entries remain (ok = %t), expected the first %d", len(remaining), ok, len(kept))
+	}
+	erased.rows = map[fhir.Name]merge.Row{"Patient/7": {}}
+	if _, ok := erased.removeEntries([]*fhir.Entry{newEntry("", "Patient/3", "")}); ok {
+		t.Error("ok = true, expected false for a Patient that may be the erased one with a mapped ID")
+	}
+}
