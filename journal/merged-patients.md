@@ -6,7 +6,7 @@
 The three types that the FHIR API writes are marked beside every other bound chart, because a clinician may add an allergy there at any time.
 
 - The marks precede the write of the conflict, and follow the merges of all lists other than Patients.
-- They belong to the patient that the source has bound to the marked chart, and are in that binding's `MarkedKeys`, like the marks of gaps. So restore tracks them, and no format changes.
+- They belong to the patient that the source has bound to the marked chart, and are in that binding's `MarkedKeys`, like the marks of gaps. So they are [tracked after a restore](untracked-marks.md), and no format changes.
 - Every command visits every open conflict, and afterwards clears each mark that it has not renewed. That covers resolutions, undos and removed links.
 
 | Option | Why not |

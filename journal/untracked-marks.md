@@ -1,0 +1,20 @@
+# A mark that no binding tracks becomes a gap
+
+**Problem.** Import removes a patient's mark only from the lists in that binding's `MarkedKeys`. A list and a binding are separate records, so a recovery or a restore can leave the mark without the key.
+
+**Rule.** The import that ends a source's `restored` conflict reads the lists of each of the source's bindings, and adds every key that has the patient's mark to `MarkedKeys`.
+
+- If the source has exported the list's type, the mark may be that of a lost gap. So it becomes a gap, which only a complete export closes that is at least as new as the source's last one.
+- Otherwise only a merge can have set it. Every command renews the marks of open merges, so the import clears it unless one is open.
+
+While the ledger is restored and the operator has not confirmed it, nothing is examined, because the repeated imports may yet reopen a merge.
+
+| Option | Why not |
+|---|---|
+| Clear each mark that no binding justifies. | The mark may be the only evidence that the list lacks entries. |
+| Examine the lists that the import visits anyway. | A merge marks lists that have no ledger. |
+| Read all 69 lists of each chart. | That is 69 reads for each patient after the restore of one key. |
+
+**Cost.** That import reads one list for each patient and type: the source's types, and the three that the FHIR API writes. The time was not measured. A list can need a complete export although it lacks nothing.
+
+**Limit.** A merge's mark on a list of any other type is not found.
