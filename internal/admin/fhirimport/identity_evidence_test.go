@@ -159,3 +159,34 @@ func TestPatientMayGainANameBesideAPartialOne(t *testing.T) {
 		c.checkConflicts(c.newImport("north", formatNames(names[2], names[0])), merge.ReasonIdentity)
 	}
 }
+
+// s2chart-1 and s2chart-2
+func TestNamesakeMustNotDifferFromAnyDescriptionOfTheChart(t *testing.T) {
+	const name = `"name":[{"given":["Alex"],"family":"Lee"}]`
+	const female, male = name + `,"gender":"female"`, name + `,"gender":"male"`
+	for testName, describeChart := range map[string]func(*testCluster){
+		"third source": func(c *testCluster) {
+			c.checkConflicts(c.newImport("north", formatTwin(0, female)))
+			c.checkConflicts(c.addPatientMap(c.newImport("east", formatTwin(5, name)), "5,0"))
+		},
+		"correction": func(c *testCluster) {
+			c.checkConflicts(c.newImport("north", formatTwin(0, male)))
+			c.checkConflicts(c.newImport("north", formatTwin(0, female)))
+		},
+		"details only in the record, as after release 0.6.0": func(c *testCluster) {
+			c.checkConflicts(c.newImport("north", formatTwin(0, name)))
+			c.Memory.EditValue(formatListKey(0, patientType), false, func(value []byte) []byte {
+				return []byte(strings.Replace(string(value), name, female, 1))
+			})
+		},
+	} {
+		t.Run(testName, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			describeChart(c)
+			south := c.addPatientMap(c.newImport("south", formatTwin(7, male), formatAllergy("b", 7, "soy")), "7,0")
+			c.checkConflicts(south, merge.ReasonIdentity)
+			c.checkConflicts(c.addPatientMap(c.newImport("west", formatTwin(8, female), formatAllergy("c", 8, "egg")), "8,0"))
+			c.CheckLists("egg")
+		})
+	}
+}

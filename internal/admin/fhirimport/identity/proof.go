@@ -2,6 +2,7 @@ package identity
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -96,6 +97,20 @@ func (p Person) differsInDetails(other Person) bool {
 	}
 	hasOtherIdentifiers := p.sharesIdentifierBits(other, identifierValueBits) && !p.sharesIdentifierBits(other, 0)
 	return differsIn(genderTraits) || differsIn(birthTraits) || hasOtherIdentifiers
+}
+
+// hasOtherDetails reports whether person, the applicant's, differsInDetails from a bound member, or from all entries of
+// one source in the chart's Patient record. Only that record has a source's current details: a member keeps those that
+// its source has corrected, and has none if release 0.6.0 stored it.
+func (c *Chart) hasOtherDetails(request Request, person Person) bool {
+	hasAgreeingEntry := map[string]bool{} // by source, because a duplicate has identifiers of its own
+	for _, entry := range request.Record.Entries {
+		hasAgreeingEntry[entry.Source] = hasAgreeingEntry[entry.Source] || !person.differsInDetails(entry.Person)
+	}
+	isDifferent := func(member Member) bool {
+		return !member.IsFormer && member.SameAs == 0 && member.Person != nil && person.differsInDetails(*member.Person)
+	}
+	return slices.ContainsFunc(c.Members, isDifferent) || slices.Contains(slices.Collect(maps.Values(hasAgreeingEntry)), false)
 }
 
 // sharesIdentifierBits reports whether p and other have an identifier's hash in common, apart from its low ignoredBits.
