@@ -123,7 +123,8 @@ func (h *handler) renderList(
 // patientStatus is what a chart's Patient says about one of its lists.
 type patientStatus struct {
 	isImported bool // the Patient names the list, or its chart is erased; the list is then no answer unless it exists
-	// sourcesWithoutType is the result of fhirimport.ListSourcesWithoutType.
+	// sourcesWithoutType is the result of fhirimport.ListSourcesWithoutType. No response may name them, because the
+	// token may lack the right to read the Patient.
 	sourcesWithoutType []string
 }
 
@@ -134,8 +135,8 @@ func (p patientStatus) checkList(name fhirapi.ListName, exists bool, value []byt
 		return newMissingListError(name)
 	case len(p.sourcesWithoutType) > 0 && !chart.HasEntries(value):
 		return fmt.Errorf("%w: no source of this patient has exported its %s resources; import a complete export of "+
-			"that type, or, if the source has none, run maskstore import --source %s --empty-type %[2]s",
-			fhirapi.ErrIncompleteList, name.Type, p.sourcesWithoutType[0])
+			"that type, or, if the source has none, run maskstore import --source NAME --empty-type %[2]s",
+			fhirapi.ErrIncompleteList, name.Type)
 	}
 	return nil
 }
@@ -164,7 +165,8 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool
 		case err != nil || (hasPatient && !readsSources):
 			return err
 		case hasPatient:
-			status.sourcesWithoutType, err = fhirimport.ListSourcesWithoutType(value, name.Type, func(key string) ([]byte, error) {
+			patient := envelope.Plaintext{Value: value, Provenance: []byte(metadata.Provenance)}
+			status.sourcesWithoutType, err = fhirimport.ListSourcesWithoutType(patient, name.Type, func(key string) ([]byte, error) {
 				_, state, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
 				return state, err
 			})

@@ -19,6 +19,8 @@ type Metadata struct {
 	Writer       string
 	ValueBytes   int
 	ListTypes    envelope.ListTypes // of a chart's Patient
+	// Provenance is that of the envelope. Only ReadIfNeeded sets it, and only if it has read the value.
+	Provenance string
 }
 
 // GetMetadata returns the description of r.
@@ -61,6 +63,7 @@ func (s *Store) ReadIfNeeded(
 	}
 	metadata = record.GetMetadata()
 	s.metadata.set(id, metadata)
+	metadata.Provenance = string(record.Provenance)
 	return metadata, record.Value, nil
 }
 

@@ -44,7 +44,7 @@ func TestMissingImportedListIsNoEmptyResult(t *testing.T) {
 	requireNoError(t, os.WriteFile(exportPath, []byte(patient+"\n"+allergy+"\n"), 0o600))
 	admin.requireExit(0, "import", "--source", "north", "--complete", exportPath)
 	// 0.6 user-16
-	requireSearch("Condition", http.StatusConflict, "--empty-type Condition")
+	requireSearch("Condition", http.StatusConflict, "--source NAME --empty-type Condition") // s2chart-10: it names no source
 	requireResponse(http.MethodGet, "Condition?patient=7", "", true, http.StatusOK, `"severity":"warning"`)
 	admin.requireExit(0, "import", "--source", "north", "--empty-type", "Condition")
 	requireSearch("AllergyIntolerance", http.StatusOK, "latex")

@@ -54,7 +54,7 @@ type listUpdate struct {
 func (r *importRun) newListUpdate(ctx context.Context, list plan.List) (update *listUpdate, err error) {
 	update = &listUpdate{List: list, isBlocked: r.bindings.blocked.HasList(list.Key)}
 	if update.isBlocked {
-		update.Checks = merge.Checks{} // an undo plans its Medications for every list
+		update.Checks = merge.Checks{BlockedLinks: list.Checks.BlockedLinks} // an undo plans its Medications for every list
 	}
 	for _, change := range list.Changes {
 		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(r.source.Name, change.Name), change.Text)
@@ -86,6 +86,9 @@ func (b *batch) run(ctx context.Context) error {
 	}
 	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {
 		return err
+	}
+	if b.pass == passLinks {
+		return b.markSplitCharts(ctx)
 	}
 	if b.pass == passRemovedPatients {
 		b.lists = b.selectRemovedPatients()

@@ -19,6 +19,8 @@ import (
 type period struct {
 	Since, Until  int64
 	SelectionHash uint64 // of the export that ends at Until (see fhir.Request.HashSelection), or 0 if that is unknown
+	ScopeHash     uint64 // of that export (see fhir.Request.HashScope), or 0 if that is unknown
+	ImportedAt    int64  // when the first import of that export finished, by the importing host's clock, or 0
 }
 
 // coverage has, by resource type, the sorted and disjoint periods whose changes were imported.
@@ -47,6 +49,9 @@ func mergePeriods(periods []period) (merged []period) {
 		if last := len(merged) - 1; last >= 0 && next.Since <= merged[last].Until {
 			if next.Until >= merged[last].Until {
 				next.Since = merged[last].Since
+				if next.Until == merged[last].Until {
+					next.ImportedAt = cmp.Or(merged[last].ImportedAt, next.ImportedAt)
+				}
 				merged[last] = next
 			}
 		} else {
@@ -66,10 +71,15 @@ func (c coverage) findEnd(resourceType string) int64 {
 
 // findSelection returns the SelectionHash of the last export of resourceType, or 0.
 func (c coverage) findSelection(resourceType string) uint64 {
+	return c.findLastPeriod(resourceType).SelectionHash
+}
+
+// findLastPeriod returns the zero period if resourceType has none.
+func (c coverage) findLastPeriod(resourceType string) period {
 	if periods := c[resourceType]; len(periods) > 0 {
-		return periods[len(periods)-1].SelectionHash
+		return periods[len(periods)-1]
 	}
-	return 0
+	return period{}
 }
 
 // deriveCoverage gives a state of an earlier format its coverage. That format has the times of the exports but
@@ -113,6 +123,17 @@ func (s *sourceState) addCoverage(runNumber int64, added coverage) {
 	current.Coverage = mergeCoverage(current.Coverage, added)
 }
 
+// setImportTime gives the periods of the run with runNumber their ImportedAt, unless they have one.
+func (s *sourceState) setImportTime(runNumber int64, now time.Time) {
+	if finished := s.findRun(runNumber); finished != nil {
+		for _, periods := range finished.Coverage {
+			for index := range periods {
+				periods[index].ImportedAt = cmp.Or(periods[index].ImportedAt, now.UnixMicro())
+			}
+		}
+	}
+}
+
 // listCoveredTypes returns the types whose changes the export has. Without a _type, those are all of the source's.
 func (r *importRun) listCoveredTypes(imported coverage) []string {
 	types := slices.Clone(r.plan.Options.RequestedTypes)
@@ -121,8 +142,16 @@ func (r *importRun) listCoveredTypes(imported coverage) []string {
 	}
 	slices.Sort(types)
 	return slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
-		return !fhir.MayBeListed(resourceType) || r.result.OtherTypes[resourceType] > 0
+		return !fhir.MayBeListed(resourceType) || r.result.OtherTypes[resourceType] > 0 || r.omitsType(resourceType, imported)
 	})
+}
+
+// omitsType reports whether the server's not-supported issue may be about resourceType. It is taken to be about another
+// parameter only if the server has exported that type before, does not mention it, and need not have exported an entry.
+func (r *importRun) omitsType(resourceType string, imported coverage) bool {
+	lacksEntries := r.plan.Options.IsComplete && r.result.EntryCounts[resourceType] > 0
+	isUnproven := imported.findEnd(resourceType) == 0 || r.plan.Export.UnsupportedTypes[resourceType] || lacksEntries
+	return r.plan.MayOmitType(resourceType) && isUnproven
 }
 
 // isFirstExport reports whether the source has imported no export other than export.
@@ -153,14 +182,17 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 	added := coverage{otherTypes: {{}}}
 	types := r.listCoveredTypes(imported)
 	// Without a manifest, the file of a type may have been lost.
-	if r.options.Request != nil && len(r.plan.Options.RequestedTypes)+len(r.result.OtherTypes) == 0 {
+	if r.options.Request != nil && len(r.plan.Options.RequestedTypes)+len(r.result.OtherTypes) == 0 &&
+		r.plan.Export.UnsupportedTypes == nil {
 		types = append(types, otherTypes)
 	}
 	for _, resourceType := range types {
 		previousHash := imported.findSelection(resourceType)
 		covered.SelectionHash = previousHash
+		covered.ScopeHash = imported.findLastPeriod(resourceType).ScopeHash
 		if r.options.Request != nil {
 			covered.SelectionHash = r.options.Request.HashSelection(resourceType)
+			covered.ScopeHash = r.options.Request.HashScope(resourceType)
 		}
 		if previousHash != 0 && covered.SelectionHash != previousHash && !r.plan.Options.IsComplete {
 			continue // the export lacks the changes of the other resources

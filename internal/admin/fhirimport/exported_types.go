@@ -1,9 +1,11 @@
 package fhirimport
 
 import (
+	"cmp"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -13,9 +15,9 @@ import (
 // ListSourcesWithoutType returns the sources of the entries of patient, a chart's Patient list, unless one of them has
 // exported its resources of resourceType. readValue returns the value of a record, which is empty if that is absent.
 func ListSourcesWithoutType(
-	patient []byte, resourceType string, readValue func(key string) ([]byte, error),
+	patient envelope.Plaintext, resourceType string, readValue func(key string) ([]byte, error),
 ) (sources []string, err error) {
-	bundle := fhir.ParseBundle(patient)
+	bundle := fhir.ParseBundle(patient.Value)
 	if bundle == nil {
 		return nil, nil
 	}
@@ -29,7 +31,7 @@ func ListSourcesWithoutType(
 			return nil, err
 		}
 		state, _, err := bulk.DecodeState[sourceState](record)
-		if err != nil || state.hasExportedType(resourceType) {
+		if err != nil || state.hasExportedType(resourceType, getPatientAge(patient, entry)) {
 			return nil, err
 		}
 		sources = append(sources, source)
@@ -37,8 +39,35 @@ func ListSourcesWithoutType(
 	return sources, nil
 }
 
-// hasExportedType reports whether the lists have all resources of resourceType that the source had at some time.
-func (s *sourceState) hasExportedType(resourceType string) bool {
+// patientAge has the latest times at which a source's patient may have been new, in Unix microseconds, or 0.
+type patientAge struct {
+	updatedAt  int64 // by the source's clock
+	importedAt int64 // by the importing host's clock
+}
+
+// getPatientAge returns the age of entry, which is in the Patient list patient.
+func getPatientAge(patient envelope.Plaintext, entry *fhir.Entry) patientAge {
+	return patientAge{
+		updatedAt:  fhir.FindLastUpdated(entry.GetResource()),
+		importedAt: provenance.Decode(patient).GetMark(entry.GetSourceName()),
+	}
+}
+
+// mayPrecede reports whether the export that ends p may precede a patient of the given age. lastPatients is the period
+// of the source's last export of Patients. Only manifests date two exports reliably.
+func (p period) mayPrecede(age patientAge, lastPatients period) bool {
+	if p.ScopeHash == 0 || lastPatients.ScopeHash == 0 || lastPatients.Until <= p.Until {
+		return false
+	}
+	if age.updatedAt != 0 {
+		return age.updatedAt > p.Until
+	}
+	return p.ImportedAt != 0 && age.importedAt > p.ImportedAt
+}
+
+// hasExportedType reports whether the lists have all resources of resourceType that the source had at some time when
+// it had a patient of the given age.
+func (s *sourceState) hasExportedType(resourceType string, age patientAge) bool {
 	recordsTypes := func(r run) bool { return r.Coverage[otherTypes] != nil }
 	if s.Coverage[otherTypes] == nil && !slices.ContainsFunc(s.Runs, recordsTypes) {
 		return true // see otherTypes
@@ -52,10 +81,32 @@ func (s *sourceState) hasExportedType(resourceType string) bool {
 			})
 		})
 	}
-	if _, hasComplete := s.getLastComplete(runs)[resourceType]; hasComplete {
-		return true
+	// The coverage of an expired run can no longer be told from that of the others.
+	if slices.ContainsFunc(s.listInterruptedImports(), func(problem sourceProblem) bool {
+		return s.findRun(problem.RunNumber) == nil && slices.Contains(problem.Types, resourceType)
+	}) {
+		return false
 	}
 	imported := s.getCoverage(runs)
-	periods := imported[resourceType]
-	return (len(periods) > 0 && periods[0].Since == 0) || imported.findEnd(otherTypes) > 0
+	complete, hasComplete := s.getLastComplete(runs)[resourceType]
+	if periods := imported[resourceType]; !hasComplete && (len(periods) == 0 || periods[0].Since != 0) {
+		resourceType = otherTypes
+		if imported.findEnd(otherTypes) == 0 {
+			return false
+		}
+	}
+	last := imported.findLastPeriod(resourceType)
+	if last.ImportedAt != 0 && complete.Time == 0 && complete.ModifiedAt > last.ImportedAt {
+		return true // --empty-type has followed the last export
+	}
+	return imported.selectsAllPatients(resourceType) && !last.mayPrecede(age, s.getCoverage(s.Runs).findLastPeriod("Patient"))
+}
+
+// selectsAllPatients reports whether the last export of resourceType had at most a _typeFilter on a status, and no
+// Group other than that of the source's Patients. Without a manifest, the operator vouches for that.
+func (c coverage) selectsAllPatients(resourceType string) bool {
+	hash, patientHash := c.findLastPeriod(resourceType).ScopeHash, c.findLastPeriod("Patient").ScopeHash
+	// Release 0.6.0 has stored only the SelectionHash of the Patients.
+	patientHash = cmp.Or(patientHash, c.findSelection("Patient"))
+	return hash == 0 || hash == (fhir.Request{}).HashScope(resourceType) || hash == patientHash
 }

@@ -97,3 +97,52 @@ func TestLinkToAPatientWithoutAChartMarksNothing(t *testing.T) {
 	c.checkMark(formatKey(0), false)
 	c.checkMark(formatKey(1), false)
 }
+
+// s2chart-3
+func TestMergeIsReportedAlthoughAnEditWithholdsThePatient(t *testing.T) {
+	c := newSplitCharts(t)
+	c.Memory.EditValue(formatListKey(1, patientType), false, func(value []byte) []byte {
+		return bytes.Replace(value, []byte(`"code"`), []byte(`"active":true,"code"`), 1)
+	})
+	conflicts := c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), bothChanged, patientMerged)
+	c.checkMark(formatKey(0), true)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[0]), patientMerged)
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), patientMerged)
+	c.checkMark(formatKey(0), true)
+	c.resolveAll(merge.KeepStored)
+	c.checkMark(formatKey(0), false)
+}
+
+// s2chart-3
+func TestMergeIsReportedAlthoughTheChartIsBlocked(t *testing.T) {
+	c := newSplitCharts(t)
+	renamed := bytes.ReplaceAll([]byte(formatLinkedPatient(1, "replaced-by", 0)), []byte(`"A"`), []byte(`"B"`))
+	for _, line := range []string{string(renamed), formatAllergy("b", 2, "soy")} {
+		_, _, err := c.runImport(t.Context(), c.newImport("north", line))
+		requireNoError(t, err)
+		c.checkMark(formatKey(0), true)
+	}
+	c.checkUndo("north-2", 1)
+	c.resolveAll(merge.KeepStored)
+	c.checkMark(formatKey(0), false)
+}
+
+// s2chart-16
+func TestNewSurvivorIsMarkedBeforeItsPatientIsWritten(t *testing.T) {
+	t.Parallel()
+	for survivor := 3; survivor < 7; survivor++ { // their shards precede and follow that of chart 1
+		for _, isLinkKnown := range []bool{false, true} {
+			c := newSplitCharts(t)
+			lines := []string{formatLinkedPatient(1, "replaced-by", survivor), formatPatient(survivor, "A", 1940)}
+			if isLinkKnown {
+				c.checkConflicts(c.newImport("north", lines[0]), patientMerged)
+				lines = lines[1:]
+			}
+			next := c.newImport("north", lines...)
+			c.killBeforeWrite(next, formatListKey(survivor, patientType))
+			c.checkMark(formatKey(survivor), true)
+			c.checkConflicts(next, patientMerged)
+			c.checkMark(formatKey(survivor), true)
+		}
+	}
+}

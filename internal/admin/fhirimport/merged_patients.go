@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path"
+	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -23,12 +24,13 @@ type splitCharts struct {
 	mutex          sync.Mutex                      // guards the following, and serializes markLinkedCharts
 	linkedIDs      map[string][]string             // by chart ID, the sorted IDs of all charts of its person
 	incompleteKeys map[fhir.SourcePatient][]string // of the lists that lack entries which a linked chart has
+	markedLinks    sync.Map                        // has the joined chart IDs of each finished call of markLinkedCharts
 }
 
 // markSplitCharts precedes the write of each conflict, and follows the merges of all lists other than Patients.
 // Every command visits every open conflict, so updateGapMarks clears the marks that this has not renewed.
 func (b *batch) markSplitCharts(ctx context.Context) error {
-	if b.pass != passChanges {
+	if b.pass != passChanges && b.pass != passLinks {
 		return nil
 	}
 	baseURL := cmp.Or(b.plan.Options.BaseURL, b.plan.Export.BaseURL, b.previousBaseURL)
@@ -38,9 +40,15 @@ func (b *batch) markSplitCharts(ctx context.Context) error {
 			if len(chartIDs) == 0 {
 				continue
 			}
-			if err := b.bindings.markLinkedCharts(ctx, append(chartIDs, chart.ParsePatientID(list.Key))); err != nil {
+			chartIDs = append(chartIDs, chart.ParsePatientID(list.Key))
+			link := strings.Join(chartIDs, " ")
+			if _, isMarked := b.bindings.split.markedLinks.Load(link); isMarked {
+				continue
+			}
+			if err := b.bindings.markLinkedCharts(ctx, chartIDs); err != nil {
 				return err
 			}
+			b.bindings.split.markedLinks.Store(link, true)
 		}
 	}
 	return nil

@@ -59,3 +59,32 @@ func TestSubjectMovesAResourceWhateverItsParticipants(t *testing.T) {
 	c.checkCodes("Patient/0/Communication")
 	c.checkCodes("Patient/1/Communication", "note")
 }
+
+// s2chart-7
+func TestParticipantOfAnUnknownTypeWithholdsOnlyTheRemoval(t *testing.T) {
+	t.Parallel()
+	for writeCount, isKilled := 0, true; isKilled; writeCount++ {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatAppointment("booked", "Patient/0", "urn:uuid:0c31")))
+		rebooked := c.newImport("north", formatAppointment("rebooked", "Patient/1", "urn:uuid:0c31"))
+		isKilled = c.killAfterWrites(rebooked, writeCount)
+		c.checkConflicts(rebooked, merge.ReasonIncompleteResource)
+		c.checkCodes("Patient/0/Appointment", "booked")
+		c.checkMark("Patient/0/Appointment", true)
+		c.checkMark("Patient/1/Appointment", false)
+		c.resolveAll(merge.TakeSource)
+		c.checkCodes("Patient/0/Appointment")
+		c.checkCodes("Patient/1/Appointment", "rebooked")
+	}
+}
+
+// s2chart-7
+func TestResourceWithAParticipantOfAnUnknownTypeMovesWithItsPatient(t *testing.T) {
+	c := newMemoryCluster(t)
+	lines := []string{formatPatient(7, "A", 1940), formatAppointment("booked", "Patient/7", "urn:uuid:0c31")}
+	c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0"))
+	moved := c.addPatientMap(c.newImport("north", lines...).markComplete(), "7,1")
+	c.checkConflicts(moved.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(moved, merge.ReasonIdentity)...))
+	c.checkCodes("Patient/0/Appointment")
+	c.checkCodes("Patient/1/Appointment", "booked")
+}

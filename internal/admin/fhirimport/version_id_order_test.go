@@ -50,3 +50,51 @@ func TestVersionIDOrdersNothingIfItIsNoCounterOrTheDateIsLater(t *testing.T) {
 		c.CheckLists("active")
 	}
 }
+
+// formatOrderVersion returns the order a of a patient, with a meta.versionId.
+func formatOrderVersion(status, versionID, patientID string) string {
+	return strings.NewReplacer(`"status"`, `"meta":{"versionId":"`+versionID+`"},"status"`, "Patient/0", "Patient/"+patientID).
+		Replace(formatOrder("a", status))
+}
+
+// s2chart-6
+func TestLowerVersionIDIsAConflictIfNoEntryHasTheHigherOne(t *testing.T) {
+	const key = "Patient/0/MedicationRequest"
+	stopped := formatOrderVersion("stopped", "3", "0")
+	addNote := func(c *testCluster) {
+		c.checkConflicts(c.newImport("north", stopped))
+		c.Memory.EditValue(key, false, func(value []byte) []byte {
+			return []byte(strings.Replace(string(value), `"meta":{"versionId":"3"}`, `"note":[`+clinicianNote+`]`, 1))
+		})
+	}
+	for name, importStopped := range map[string]func(*testCluster){
+		"note": addNote,
+		"note before the upgrade": func(c *testCluster) {
+			addNote(c)
+			c.updateRows(key, func(row *merge.Row) { row.State.VersionNumber = 0 })
+		},
+		"excluded": func(c *testCluster) { c.checkConflicts(c.newImport("north", stopped).excludeStoppedOrders()) },
+		"moved":    func(c *testCluster) { c.checkConflicts(c.newImport("north", formatOrderVersion("stopped", "3", "1"))) },
+		"equal": func(c *testCluster) {
+			c.checkConflicts(c.newImport("north", stopped))
+			c.checkConflicts(c.newImport("north", formatOrderVersion("stopped", "1", "0")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			importStopped(c)
+			older := c.newImport("north", formatOrderVersion("active", "2", "0"))
+			for range 2 {
+				_, conflicts, err := c.runImport(t.Context(), older)
+				if err != nil || len(conflicts) == 0 || conflicts[0].Reason != unordered {
+					t.Fatalf("conflicts = %v, error %v; expected %s", conflicts, err, unordered)
+				}
+				c.checkMark(key, true)
+			}
+			c.resolveAll(merge.TakeSource)
+			c.checkConflicts(older)
+			c.checkConflicts(c.newImport("north", formatOrderVersion("on-hold", "3", "0")))
+			c.checkRequests(0, "a-on-hold")
+		})
+	}
+}

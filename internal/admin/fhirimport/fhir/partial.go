@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/rawjson"
 )
 
@@ -52,6 +55,25 @@ func checkIssues(outcome rawjson.Object) error {
 		}
 	}
 	return nil
+}
+
+// addUnsupportedTypes adds the issues of an OperationOutcome to Export.UnsupportedTypes.
+func (r *reader) addUnsupportedTypes(outcome rawjson.Object) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, issue := range rawjson.SplitArray(outcome.GetValue("issue")) {
+		if rawjson.SplitObject(issue).GetString("code") != "not-supported" {
+			continue
+		}
+		if r.export.UnsupportedTypes == nil {
+			r.export.UnsupportedTypes = map[string]bool{}
+		}
+		for word := range strings.FieldsFuncSeq(string(issue), func(character rune) bool { return !unicode.IsLetter(character) }) {
+			if slices.Contains(chart.ResourceTypes, word) {
+				r.export.UnsupportedTypes[word] = true
+			}
+		}
+	}
 }
 
 // alterationCodes are the security labels of HL7's ObservationValue which say that content was withheld or obscured.

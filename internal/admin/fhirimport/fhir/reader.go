@@ -41,6 +41,9 @@ type Export struct {
 	LastUpdatedAt int64  // the highest Resource.UpdatedAt
 	ModifiedAt    int64  // the files' last modification time in Unix microseconds; 0 for pipes
 	LogEventCount int64  // lines of a bulk data client's log, which are skipped
+	// UnsupportedTypes has the types that an OperationOutcome's issue with the code not-supported mentions. It is not
+	// nil if there is such an issue, after which a type without a resource may have been left out.
+	UnsupportedTypes map[string]bool
 	// IsVerified means that no file or line can be missing: a manifest lists the files, and each has a count or a gzip checksum.
 	IsVerified bool
 	// Fingerprint covers the resources and the files' modification times. So it tells a second
@@ -223,6 +226,8 @@ func (r *reader) parseLine(input line) ([]Resource, error) {
 		defer r.mutex.Unlock()
 		r.export.LogEventCount++
 		return nil, nil
+	case members.GetString("resourceType") == "OperationOutcome":
+		r.addUnsupportedTypes(members)
 	}
 	resource, err := parseResource(input.text, members, digest, r.options)
 	return []Resource{resource}, err

@@ -53,6 +53,15 @@ func (r Request) HashSelection(resourceType string) uint64 {
 	return max(xxh3.HashString(strings.Join(parts, "\n")), 1)
 }
 
+// HashScope is HashSelection without the filters of Patients, and without those that select only by a status. So equal
+// results for Patient and another type mean that the export has that type's current resources of each exported patient.
+func (r Request) HashScope(resourceType string) uint64 {
+	r.filters = slices.DeleteFunc(slices.Clone(r.filters), func(filter string) bool {
+		return resourceType == patientType || len(statusFilterPattern.FindAllString(filter, -1)) == strings.Count(filter, "&")+1
+	})
+	return r.HashSelection(resourceType)
+}
+
 // filterSeparatorPattern matches the comma between two queries of _typeFilter, but none within a query.
 var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 

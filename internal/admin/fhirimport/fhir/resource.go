@@ -102,7 +102,9 @@ type Resource struct {
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
 	ModifiedAt  int64    // of its file; see Export
 	Position    Position
-	IsExcluded  bool // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
+	// VersionNumber is the result of ParseVersionNumber, or 0 for a Medication.
+	VersionNumber uint64
+	IsExcluded    bool // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
 	// IsIncomplete means that the resource lacks content or a resolvable patient, so no list may take this version.
 	IsIncomplete bool
 	// MayHaveOtherPatients means that Keys may lack a participant, so the resource is no reason to remove an entry.
@@ -180,6 +182,9 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 	}
 	resource.IsIncomplete = resource.IsIncomplete || (mayBeListed && hasUnresolvedPatient(resourceType, members))
 	resource.MayHaveOtherPatients = hasUntypedParticipant(resourceType, members)
+	if !resource.Name.IsMedication() {
+		resource.VersionNumber = ParseVersionNumber(rawjson.SplitObject(members.GetValue("meta")).GetString("versionId"))
+	}
 	resource.inputHash = binary.BigEndian.Uint64(digest.Content[:])
 	if err := checkCompleteness(resourceType, members, mayBeListed); err != nil {
 		return Resource{}, err
@@ -211,6 +216,15 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 		_, resource.Digest, err = canonicalizeResource(resource.Text)
 	}
 	return resource, err
+}
+
+// FindLastUpdated returns meta.lastUpdated of resource in Unix microseconds, or 0 if it has no valid one.
+func FindLastUpdated(resource []byte) int64 {
+	updatedAt, err := parseLastUpdated(rawjson.SplitObject(resource))
+	if err != nil {
+		return 0
+	}
+	return updatedAt
 }
 
 func parseLastUpdated(members rawjson.Object) (int64, error) {

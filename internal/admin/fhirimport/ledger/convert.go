@@ -173,6 +173,8 @@ func encodeState(value order.SourceState) resourceState {
 		Patient:   uint64(value.Patient),
 		SameAs:    uint64(value.SameAs),
 		Export:    Export(value.Export),
+
+		VersionNumber: value.VersionNumber,
 	}
 }
 
@@ -184,6 +186,8 @@ func decodeState(stored resourceState) order.SourceState {
 		Patient:   fhir.SourcePatient(stored.Patient),
 		SameAs:    fhir.SourcePatient(stored.SameAs),
 		Export:    order.Export(stored.Export),
+
+		VersionNumber: stored.VersionNumber,
 	}
 }
 

@@ -81,6 +81,8 @@ type Period struct {
 	Since         int64
 	Until         int64
 	SelectionHash uint64
+	ScopeHash     uint64 // release 0.6.0 lacks and drops it
+	ImportedAt    int64  // release 0.6.0 lacks and drops it
 }
 
 // Problem is an open conflict of a whole source.
@@ -187,6 +189,8 @@ type resourceState struct {
 	Patient   uint64
 	SameAs    uint64
 	Export    Export
+
+	VersionNumber uint64 // release 0.6.0 lacks and drops it
 }
 
 type digest struct {

@@ -41,6 +41,8 @@ type Checks struct {
 	OutdatedNames map[fhir.Name]bool // of the export's resources of which the ledgers have a newer state
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name
+	// BlockedLinks has fhir.ListMergedPatients of each of the export's Patients, if the list is blocked.
+	BlockedLinks map[fhir.Name][]string
 }
 
 // Source is the part of Input that is the same for every list of a run.

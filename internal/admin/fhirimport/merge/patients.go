@@ -19,15 +19,46 @@ func (m *merger) checkMergedPatients() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
-		entry := m.findEntry(newRemoval(name))
-		if entry == nil || m.bases[name].IsZero() {
-			continue
+		var merged []string
+		for _, reference := range m.listMergedPatients(name) {
+			if !slices.Contains(merged, reference) {
+				merged = append(merged, reference)
+			}
 		}
-		if merged := fhir.ListMergedPatients(entry.GetResource()); len(merged) > 0 {
+		if len(merged) > 0 {
 			references := strings.Join(merged, " ")
 			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: references})
 		}
 	}
+}
+
+// listMergedPatients returns the links of the entry called name, and of each version of the source that the list has not taken.
+func (m *merger) listMergedPatients(name fhir.Name) (references []string) {
+	row := m.rows[name]
+	_, isStated := m.changes[name]
+	if !isStated && row.State.Digest == m.Ledger.Rows[name].State.Digest { // the Ledger may have no text of that version
+		for _, conflict := range slices.Concat(m.Ledger.Conflicts, m.Ledger.Accepted) {
+			if conflict.Reason == ReasonPatientMerged && conflict.Resource == string(name) {
+				references = append(references, strings.Fields(conflict.Digests)...)
+			}
+		}
+	}
+	texts := [][]byte{m.changes[name].Text}
+	if entry := m.findEntry(newRemoval(name)); entry != nil && !m.bases[name].IsZero() {
+		texts = slices.Insert(texts, 0, []byte(entry.GetResource()))
+	}
+	for _, statement := range row.ListStatements() {
+		texts = append(texts, statement.Text)
+	}
+	for _, text := range texts {
+		if text != nil {
+			references = append(references, fhir.ListMergedPatients(text)...)
+		}
+	}
+	if row.State.Presence == order.Present {
+		references = append(references, m.BlockedLinks[name]...)
+	}
+	return references
 }
 
 // ListStatements returns the row's state and the other states that may be newer.

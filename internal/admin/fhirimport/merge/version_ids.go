@@ -1,23 +1,25 @@
 package merge
 
-import "strconv"
+import "pickett.example/maskstore/internal/admin/fhirimport/fhir"
 
-// checkVersionIDs makes a change unordered if its meta.versionId says that it is older than the source's known version.
-// FHIR does not require a counter there, so a later meta.lastUpdated overrules it. See journal/bugs/export-faults-without-evidence.md.
+// checkVersionIDs makes a change unordered if its meta.versionId may be lower than that of the source's known version.
+// It covers the rows without a VersionNumber, and the plan covers the others. See journal/bugs/export-faults-without-evidence.md.
 func (m *merger) checkVersionIDs() {
 	for name, change := range m.changes {
 		known := m.rows[name].State
 		isContentChange := change.Text != nil && !known.Digest.IsZero() && !change.Digest.HasSameContent(known.Digest)
-		if !isContentChange || change.State.UpdatedAt > known.UpdatedAt {
+		if !isContentChange || known.VersionNumber != 0 || change.State.UpdatedAt > known.UpdatedAt {
 			continue
 		}
-		entry := m.findEntry(change)
-		if entry == nil || getDigest(entry).Meta != known.Digest.Meta { // only the entry has the known version's meta
+		entry, number := m.findEntry(change), fhir.ParseVersionNumber(getVersionID(change.Text))
+		if entry == nil || number == 0 {
 			continue
 		}
-		storedNumber, storedErr := strconv.ParseUint(getVersionID(entry.GetResource()), 10, 64)
-		number, err := strconv.ParseUint(getVersionID(change.Text), 10, 64)
-		if storedErr == nil && err == nil && number < storedNumber {
+		mayBeLower := !name.IsMedication() && known.Digest.Meta != [4]byte{} // a client may have replaced the known meta
+		if getDigest(entry).Meta == known.Digest.Meta {
+			mayBeLower = number < fhir.ParseVersionNumber(getVersionID(entry.GetResource()))
+		}
+		if mayBeLower {
 			change.IsUnordered = true
 			m.changes[name] = change
 		}

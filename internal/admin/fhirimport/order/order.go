@@ -29,6 +29,9 @@ type SourceState struct {
 	Patient   fhir.SourcePatient // 0 if it is unknown
 	SameAs    fhir.SourcePatient // that the patient map names for Patient, or 0
 	Export    Export             // zero if the resource was found in the list, and not in an export
+	// VersionNumber is the highest fhir.ParseVersionNumber of this state and of the earlier ones with its content.
+	// It is 0 for a Medication, after a deletion, and in a state that release 0.6.0 has written.
+	VersionNumber uint64
 }
 
 // SelectNewerState combines the states of one resource in two lists.

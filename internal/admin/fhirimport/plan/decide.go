@@ -83,6 +83,7 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		decision.order = group.getOrder(func(other order.SourceState) order.Order {
 			return export.OrderResource(decision.state.UpdatedAt, other, p.history.LastComplete[resourceType])
 		})
+		decision.checkVersionNumber(known)
 	case isMedication:
 		return p.checkMedicationCopies(group)
 	case known.Presence == order.NeverSeen && !isSuspected:
@@ -95,6 +96,7 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	default: // also if the resource is known to be absent, because a restore may have brought it back
 		decision.state.Presence, decision.order = order.Omitted, group.getOrder(export.OrderOmission)
 		decision.state.Export.ModifiedAt = p.fileTimes[resourceType]
+		decision.state.VersionNumber = known.VersionNumber
 	}
 	// A file that is older than the rest of its export may be left over from an earlier one.
 	if file := decision.state.Export; decision.order == order.Newer && export.Sequence != known.Export.Sequence &&
@@ -103,10 +105,6 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	}
 	if decision.order == order.Older {
 		p.comparison.OutdatedCount++
-	}
-	isLeft := func(key string) bool { return !slices.Contains(decision.keys, key) }
-	if decision.flags&flagMayHaveOtherPatients != 0 && slices.ContainsFunc(group.listedKeys, isLeft) {
-		decision.flags |= flagIncomplete
 	}
 	if decision.flags&flagIncomplete != 0 && decision.order != order.Older {
 		return p.addIncompleteVersion(group, decision)
@@ -118,6 +116,19 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		group.keys = []string{FormatUnlistedKey(p.Options.Source, group.name)}
 	}
 	return p.addDecision(group, decision)
+}
+
+// checkVersionNumber makes a decision unordered if its meta.versionId says that it is older than the known version.
+// FHIR does not require a counter there, so a later meta.lastUpdated overrules it.
+func (i *item) checkVersionNumber(known order.SourceState) {
+	isLower := i.state.VersionNumber != 0 && i.state.VersionNumber < known.VersionNumber
+	switch {
+	case !isLower || i.order != order.Newer || i.state.UpdatedAt > known.UpdatedAt:
+	case i.state.Digest.HasSameContent(known.Digest):
+		i.state.VersionNumber = known.VersionNumber
+	default:
+		i.order = order.Unordered
+	}
 }
 
 // checkMedicationCopies visits each list whose copy of a Medication differs from its own record, or will after this run.
@@ -171,6 +182,8 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 	}
 	decision.kind, decision.keys, decision.state.Export = kindDecision, nil, p.history.Export
 	isDefault := decision.order == order.Newer && group.duplicateCount == 0 && !isMedication
+	isDefault = isDefault && (group.resource == nil || decision.state.VersionNumber == group.resource.state.VersionNumber)
+	withholdsRemovals := decision.flags&flagMayHaveOtherPatients != 0 && decision.order != order.Older
 	slices.Sort(group.keys)
 	for _, key := range slices.Compact(group.keys) {
 		if p.skipBlockedList(key, group, decision.order, ownKeys) {
@@ -186,10 +199,12 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 		listed := decision
 		if _, isOwn := slices.BinarySearch(ownKeys, key); isOwn && isDefault {
 			continue
+		} else if !isOwn && withholdsRemovals && slices.Contains(group.listedKeys, key) {
+			listed = p.newIncompleteDecision(decision.state)
 		} else if !isOwn && !isMedication && listed.state.Presence == order.Present {
 			listed.state.Presence, listed.state.Digest = order.Moved, fhir.Digest{}
 		}
-		isRemoval := listed.state.Presence != order.Present && listed.order != order.Older
+		isRemoval := listed.state.Presence < order.Present && listed.order != order.Older
 		// No lost line can cause an exclusion, so the limits on removals do not cover it.
 		if isRemoval && !isExcluded && slices.Contains(group.listedKeys, key) {
 			p.comparison.RemovalCount++

@@ -23,9 +23,7 @@ func (p *Plan) addIncompleteVersion(group *resourceGroup, decision item) error {
 		if p.skipBlockedList(key, group, decision.order, ownKeys) {
 			continue
 		}
-		listed := item{kind: kindDecision, order: order.Unordered, state: decision.state}
-		listed.state.Presence = order.Incomplete
-		listed.state.Export = p.history.Export
+		listed := p.newIncompleteDecision(decision.state)
 		if slices.Contains(ownKeys, key) {
 			listed.flags = flagIncomplete
 		}
@@ -43,4 +41,11 @@ func (p *Plan) addIncompleteVersion(group *resourceGroup, decision item) error {
 		}
 	}
 	return nil
+}
+
+// newIncompleteDecision returns the statement that keeps a list's entry although the export has state.
+func (p *Plan) newIncompleteDecision(state order.SourceState) item {
+	state.Presence = order.Incomplete
+	state.Export = p.history.Export
+	return item{kind: kindDecision, order: order.Unordered, state: state}
 }

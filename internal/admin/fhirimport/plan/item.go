@@ -46,7 +46,7 @@ type item struct {
 	text  []byte
 }
 
-const itemHeaderBytes = 4 + 12*8 + 12 + 4 + 4
+const itemHeaderBytes = 4 + 13*8 + 12 + 4 + 4
 
 // encode orders the versions of a resource by time. It relies on keys and names having no whitespace.
 func (i item) encode() []byte {
@@ -57,7 +57,7 @@ func (i item) encode() []byte {
 		state.UpdatedAt, int64(state.Patient), int64(state.SameAs), int64(i.owner),
 		state.Export.Time, state.Export.MinTime, state.Export.ModifiedAt, state.Export.Sequence,
 		state.Export.RivalModifiedAt, state.Export.RivalDate, state.Export.RivalSequence,
-		state.Export.UndatedRivalModifiedAt,
+		state.Export.UndatedRivalModifiedAt, int64(state.VersionNumber),
 	} {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(number))
 	}
@@ -80,6 +80,7 @@ func decodeItem(encoded []byte) (i item) {
 		RivalModifiedAt: readNumber(), RivalDate: readNumber(), RivalSequence: readNumber(),
 		UndatedRivalModifiedAt: readNumber(),
 	}
+	i.state.VersionNumber = uint64(readNumber())
 	i.state.Digest = fhir.Digest{
 		Content:  [12]byte(input.Next(12)),
 		Meta:     [4]byte(input.Next(4)),

@@ -15,6 +15,9 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 	conflicting := map[string]bool{} // the resources whose removal would only repeat a conflict
 	for _, conflict := range ledger.Conflicts {
 		conflicting[conflict.Resource] = conflict.Reason != merge.ReasonOutOfDate
+		if conflict.Reason == merge.ReasonPatientMerged {
+			p.linkedPatientKeys.Store(key, true)
+		}
 	}
 	for name, row := range ledger.Rows {
 		recorded := item{kind: kindLedgerRow, state: row.State, keys: []string{key}}

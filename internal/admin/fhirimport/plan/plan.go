@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -80,6 +81,7 @@ type Plan struct {
 	fileTimes         map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
 	comparison        Comparison
 	hasPatientRemoval atomic.Bool
+	linkedPatientKeys sync.Map // see IsLinkedPatient
 }
 
 // NewPlan returns a Plan without an export. The caller must close it.
@@ -101,18 +103,9 @@ func NewPlan(options Options) *Plan {
 // Load reads and validates an export, or returns a *fhir.InputError. The caller must close the Plan.
 func Load(ctx context.Context, options Options) (*Plan, error) {
 	p := NewPlan(options)
-	completeTypes := options.EmptyTypes
-	if options.IsComplete {
-		completeTypes = slices.Concat(completeTypes, options.RequestedTypes)
-	}
-	for _, resourceType := range completeTypes {
-		if !fhir.Name(resourceType).IsMedication() { // only a deletion removes a Medication
-			p.CompleteTypes[resourceType] = true
-			p.Types[resourceType] = true
-		}
-	}
 	var err error
 	if p.Export, err = fhir.ReadExport(ctx, options.Options, p.addResource); err == nil {
+		p.addCompleteTypes()
 		p.Summary.LogEventCount = p.Export.LogEventCount
 		err = p.checkGroups(ctx)
 	}
@@ -120,6 +113,27 @@ func Load(ctx context.Context, options Options) (*Plan, error) {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
+}
+
+// addCompleteTypes adds the types that the options declare complete, apart from those that the server may have left out.
+func (p *Plan) addCompleteTypes() {
+	completeTypes := slices.Clone(p.Options.EmptyTypes)
+	for _, resourceType := range p.Options.RequestedTypes {
+		if p.Options.IsComplete && !p.MayOmitType(resourceType) {
+			completeTypes = append(completeTypes, resourceType)
+		}
+	}
+	for _, resourceType := range completeTypes {
+		if !fhir.Name(resourceType).IsMedication() { // only a deletion removes a Medication
+			p.CompleteTypes[resourceType] = true
+			p.Types[resourceType] = true
+		}
+	}
+}
+
+// MayOmitType reports whether the export has no line of resourceType, and the server has not supported all of the request.
+func (p *Plan) MayOmitType(resourceType string) bool {
+	return p.Export.UnsupportedTypes != nil && !p.Types[resourceType]
 }
 
 // HasFiles is also true for a manifest that lists no file, as that of an incremental export without changes.
@@ -150,6 +164,8 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		Presence:  order.Present,
 		Digest:    resource.Digest,
 		UpdatedAt: resource.UpdatedAt,
+
+		VersionNumber: resource.VersionNumber,
 	}
 	named := item{kind: kindResource, state: state, keys: resource.Keys}
 	named.state.Export.ModifiedAt = resource.ModifiedAt
@@ -193,6 +209,9 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
 			p.SamplePatients[key] = resource.Text
 		}
+		if resource.Name.GetType() == "Patient" && len(fhir.ListMergedPatients(resource.Text)) > 0 {
+			p.linkedPatientKeys.Store(key, true)
+		}
 		if len(p.SampleKeys) < maxSamplePatientCount && !slices.Contains(p.SampleKeys, key) {
 			p.SampleKeys = append(p.SampleKeys, key)
 		}
@@ -227,6 +246,20 @@ func (p *Plan) addToList(key string, name fhir.Name, listed item, position fhir.
 
 // MayRemovePatients reports whether a change of VisitLists may remove an entry from a Patient list.
 func (p *Plan) MayRemovePatients() bool { return p.hasPatientRemoval.Load() }
+
+// IsLinkedPatient reports whether the export or an open conflict says that the Patient list with key is merged with another.
+func (p *Plan) IsLinkedPatient(key string) bool {
+	_, isLinked := p.linkedPatientKeys.Load(key)
+	return isLinked
+}
+
+// HasLinkedPatients reports whether IsLinkedPatient is true of any key.
+func (p *Plan) HasLinkedPatients() bool {
+	for range p.linkedPatientKeys.Range {
+		return true
+	}
+	return false
+}
 
 // checkGroups finds the problems that appear only after sorting, and completes p.Summary.
 func (p *Plan) checkGroups(ctx context.Context) error {
