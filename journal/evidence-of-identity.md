@@ -7,6 +7,7 @@ and took a patient map on trust if the chart had no `Patient` ([0.6 listed-2](bu
 
 - A source has said which part of the name is a given name, by `given` or by the comma of `Byron, Ada`. A common identifier will do instead.
 - The two `Patient` resources differ neither in `gender`, nor in `multipleBirth`, nor in their identifiers. Identifiers differ if a system is common and no identifier is.
+  That holds for every bound member, and for one entry of each source in the chart's `Patient` record, which alone has the current details.
 
 If another source is bound to a chart without a person, only equal patient IDs join it without a confirmation.
 

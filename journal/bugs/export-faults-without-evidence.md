@@ -9,7 +9,7 @@
 - **Second fix:** A reviewer proposed a conflict for an exact return to an earlier state. That would miss an old export which was never imported, and without `meta` it
   would stop every resumed order. What tells an old version from a resumed one is `meta.versionId`. So a change whose version is a lower integer than the entry's is now
   `unknown-order`, unless its `meta.lastUpdated` is later, as after a source's migration (merge/version_ids.go; `TestLowerVersionIDOfALaterExportIsAConflict`).
-  A source whose version IDs are unordered integers, and which has no `meta.lastUpdated`, gets false conflicts.
+  A source whose version IDs are unordered integers, and which has no `meta.lastUpdated`, gets false conflicts. [The ledger](lower-version-reactivates-a-stopped-order.md) now has that integer.
 - **Test:** `TestKnownBugLateAndMisdatedExportLooksNew`, `TestFileThatLostALineRemovesNoEntry` and
   `TestExportAfterASkippedOneIsRefused` in internal/admin/fhirimport.
 - **Cost:** Scheduled imports need `--manifest` or `--since`.

@@ -4,6 +4,6 @@
 - **Symptom:** An Appointment whose patient became a search or `urn:uuid:` left the chart, with exit code 0.
 - **Cause:** Only an empty `reference` counted as unresolved.
 - **Fix:** Every reference that is neither literal nor contained counts, if its `type` or its text says `Patient`.
-  A participant without a `type` that has only a URN, an `identifier` or a `display` is usually a practitioner. It counts only if the resource would otherwise leave a list.
+  A participant without a `type` that has only a URN, an `identifier` or a `display` is usually a practitioner. It counts only for a list that the resource would otherwise leave.
 - **Cost:** Such a resource opens an `incomplete-resource` conflict.
 - **Test:** `TestParticipantWithoutALiteralReferenceKeepsItsEntry`, `TestParticipantOfAnUnknownTypeRemovesNoEntry`.
