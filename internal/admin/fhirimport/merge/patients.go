@@ -45,7 +45,7 @@ func (m *merger) listMergedPatients(name fhir.Name) (references []string) {
 	}
 	texts := [][]byte{m.changes[name].Text}
 	if entry := m.findEntry(newRemoval(name)); entry != nil && !m.bases[name].IsZero() {
-		texts = slices.Insert(texts, 0, []byte(entry.GetResource()))
+		texts = slices.Insert(texts, 0, entry.GetResource())
 	}
 	for _, statement := range row.ListStatements() {
 		texts = append(texts, statement.Text)
