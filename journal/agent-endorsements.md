@@ -29,8 +29,8 @@ Both faults appeared when new clusters began to use endorsements.
 
 - The harness's liars claim to be active, so no agent activates them, and their gate never opened. They refused clients instead of lying. They now pass their own gate.
 - After the loss of most disks, too few members could endorse the agent, so the survivors ignored its mark of their old disks. The first Activate of `recover` opened the gate, and the mark then made the recovered servers incomplete again.
-  `settle` and `restore` had no write quorum until a second `recover` (ballots-lead-2). A server now accepts that mark from an unadmitted agent.
-  A thief can thereby make a server incomplete that missed the revocation. At most n-q members of a group can have missed it, and they keep their data.
+  `settle` and `restore` had no write quorum until a second `recover` (ballots-lead-2). A server now accepts that mark from an unadmitted agent,
+  [if enough members sign for it](bugs/revoked-agent-marks-a-disk-as-old.md), with or without data.
   The other option was to ignore marks after a recovery. That needs more state, because a restored memory image gets the same mark.
 
 ## Upgrade

@@ -17,6 +17,8 @@ type accessGate struct {
 	credentials *pki.Credentials
 	// admittedBy maps the serial of an agent's certificate to a weak.Pointer to the replica that has admitted it.
 	admittedBy sync.Map
+	// marksAcceptedBy is admittedBy for the replica that accepts only the agent's MarkStaleDisk.
+	marksAcceptedBy sync.Map
 }
 
 // getEffectiveRole returns the role with which peer may send request. Exchange needs no privilege.
@@ -25,10 +27,12 @@ func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identit
 	if current.HasBeenActivated() || kind == wire.KindExchange || peer.HoldsAuthorityKey {
 		return peer.Role
 	}
-	// The mark keeps the data, and only withdraws it from votes. A group that has lost most disks can endorse
+	// The mark keeps the data, and only withdraws it from votes. A group that has lost most disks can admit
 	// no agent, so the mark would otherwise arrive after the first activation by recover, and undo it.
 	if peer.Role == pki.RoleRepair && kind == wire.KindMarkStaleDisk {
-		return peer.Role
+		if acceptor, _ := g.marksAcceptedBy.Load(peer.Serial); acceptor == weak.Make(current) {
+			return peer.Role
+		}
 	}
 	// Every client can ask for the positions, and sees terms in ballots. The agent needs both to decide whether to mark.
 	readsTable := request.Positions != nil && request.Positions.Table.Stamp.Sequence == 0
@@ -54,42 +58,50 @@ func (g *accessGate) handleRequest(current *replica.Replica, peer pki.Identity, 
 	case peer.Role != pki.RoleRepair || current.Revocations().IsRevoked(peer):
 		reply.Status = wire.StatusForbidden
 	case request.Kind == wire.KindEndorse:
-		reply.Endorsement, reply.Status = g.signEndorsement(current, peer, request.Endorse.BootID)
-	case g.hasEnoughEndorsements(current, peer, request.Admit.Endorsements):
+		reply.Endorsement, reply.Status = g.signEndorsement(current, peer, request.Endorse)
+	case g.hasEnoughEndorsements(current, peer, request.Admit.Endorsements, false):
 		g.admittedBy.Store(peer.Serial, weak.Make(current))
+	case g.hasEnoughEndorsements(current, peer, request.Admit.Endorsements, true):
+		g.marksAcceptedBy.Store(peer.Serial, weak.Make(current))
+		reply.Status = wire.StatusForbidden
 	default:
 		reply.Status = wire.StatusForbidden
 	}
 	return reply
 }
 
-func formatEndorsement(agent pki.Identity, bootID uint64, isCurrent bool) []byte {
-	return fmt.Appendf(nil, "endorsement of %s for boot %d, current %t", agent.Serial, bootID, isCurrent)
+func formatEndorsement(agent pki.Identity, bootID uint64, isCurrent, isForMark bool) []byte {
+	statement := fmt.Appendf(nil, "endorsement of %s for boot %d, current %t", agent.Serial, bootID, isCurrent)
+	if isForMark {
+		return append(statement, ", only for a mark"...)
+	}
+	return statement
 }
 
-// signEndorsement refuses if this server may have lost its revocation list with its disk, or has left the map and gets none.
-func (g *accessGate) signEndorsement(current *replica.Replica, agent pki.Identity, bootID uint64) (*wire.Endorsement, wire.Status) {
+// signEndorsement refuses if this server has left the map, and gets no revocation list.
+// If it may have lost its list with its disk, it signs only for a mark.
+func (g *accessGate) signEndorsement(current *replica.Replica, agent pki.Identity, request *wire.EndorseRequest) (*wire.Endorsement, wire.Status) {
 	if _, isMember := current.Map().FindServer(g.credentials.Identity().ID); !isMember {
 		return nil, wire.StatusNotMember
 	}
 	isCurrent := current.HasBeenActivated() || g.hasAdmitted(current, agent)
-	if !isCurrent {
+	if !isCurrent && !request.IsForMark {
 		if status := current.Status(); status.ActiveCount+status.RecoveringCount == 0 {
 			return nil, wire.StatusRecovering
 		}
 	}
-	certificate, signature := g.credentials.SignStatement(formatEndorsement(agent, bootID, isCurrent))
+	certificate, signature := g.credentials.SignStatement(formatEndorsement(agent, request.BootID, isCurrent, request.IsForMark))
 	return &wire.Endorsement{IsCurrent: isCurrent, Certificate: certificate, Signature: signature}, wire.StatusOK
 }
 
 // hasEnoughEndorsements reports whether the signers include a correct member of every write quorum of some group.
 // A confirmed revocation is on a write quorum of every group, so that member would not have signed.
-func (g *accessGate) hasEnoughEndorsements(current *replica.Replica, agent pki.Identity, endorsements []wire.Endorsement) bool {
+func (g *accessGate) hasEnoughEndorsements(current *replica.Replica, agent pki.Identity, endorsements []wire.Endorsement, isForMark bool) bool {
 	clusterMap := current.Map()
 	isCurrent := make([]bool, len(clusterMap.Servers))
 	isRestarted := make([]bool, len(clusterMap.Servers))
 	for _, endorsement := range endorsements {
-		statement := formatEndorsement(agent, current.BootID(), endorsement.IsCurrent)
+		statement := formatEndorsement(agent, current.BootID(), endorsement.IsCurrent, isForMark)
 		signer, err := g.credentials.VerifyStatement(statement, endorsement.Certificate, endorsement.Signature)
 		if err != nil || signer.Role != pki.RoleServer || current.Revocations().IsRevoked(signer) {
 			continue

@@ -1,6 +1,7 @@
 package provision_test
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -79,11 +80,16 @@ func TestRestartedServerRefusesARevokedAgent(t *testing.T) {
 }
 
 // collectEndorsements returns those that the servers sign for the current boot ID of the first server.
-func (c liveCluster) collectEndorsements(configPath string) (endorsements []wire.Endorsement) {
+func (c liveCluster) collectEndorsements(configPath string) []wire.Endorsement {
+	c.Helper()
+	return c.requestEndorsements(configPath, false)
+}
+
+func (c liveCluster) requestEndorsements(configPath string, isForMark bool) (endorsements []wire.Endorsement) {
 	c.Helper()
 	bootID := c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID
 	for index := range c.Servers {
-		request := wire.Request{Kind: wire.KindEndorse, Endorse: &wire.EndorseRequest{BootID: bootID}}
+		request := wire.Request{Kind: wire.KindEndorse, Endorse: &wire.EndorseRequest{BootID: bootID, IsForMark: isForMark}}
 		if reply, err := c.sendRequest(configPath, index, request); err == nil && reply.Status == wire.StatusOK {
 			endorsements = append(endorsements, *reply.Endorsement)
 		}
@@ -135,21 +141,64 @@ func TestEmptiedServersEndorseNoAgent(t *testing.T) {
 	}
 }
 
+// markFirstServer relays every endorsement that the agent can get, and returns the server's status after its mark.
+func (c liveCluster) markFirstServer(configPath string) wire.ServerStatus {
+	c.Helper()
+	c.expectAdmission("the endorsements for a mark", configPath, c.requestEndorsements(configPath, true), false)
+	mark := &wire.MarkStaleDisk{BootID: c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID}
+	_, err := c.sendRequest(configPath, 0, wire.Request{Kind: mark.Kind(), Command: mark})
+	c.check(err)
+	return c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.Server
+}
+
+// 0.6 ballots-lead-2
 func TestUnadmittedAgentMarksAnOldDiskButGetsNoRecords(t *testing.T) {
 	c := startClusterWithBallots(t)
 	agent := c.createHostWithRole("agent", "repair")
-	c.killProcesses(c.RepairAgents...)
-	c.killProcesses(c.Servers[0])
+	c.runOnlyEmptiedServers(c.Servers[1:])
 	c.startProcesses(c.Servers[0])
-	mark := &wire.MarkStaleDisk{BootID: c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID}
-	_, err := c.sendRequest(agent, 0, wire.Request{Kind: mark.Kind(), Command: mark})
-	c.check(err)
+	if status := c.markFirstServer(agent); status.IncompleteCount == 0 || status.RecoveringCount > 0 {
+		t.Errorf("the status is %+v, expected only incomplete partitions", status)
+	}
 	reply, err := c.sendRequest(agent, 0, wire.Request{Kind: wire.KindStatus})
-	c.check(err)
-	if status := reply.Control.Server; status.IncompleteCount == 0 || status.RecoveringCount > 0 || !reply.NeedsAdmission {
-		t.Errorf("the status is %+v and NeedsAdmission is %t, expected only incomplete partitions and true", status, reply.NeedsAdmission)
+	if c.check(err); !reply.NeedsAdmission {
+		t.Error("the agent needs no admission after its mark")
 	}
 	c.expectRecordsRefused(agent)
+}
+
+// 0.6 listed-13
+func TestRevokedAgentMarksNoDiskOfAServerThatMissedTheRevocation(t *testing.T) {
+	c := startClusterWithBallots(t)
+	if count := c.markFirstServer(c.revokeWhileServerIsDown("repair")).IncompleteCount; count > 0 {
+		t.Errorf("the revoked agent made %d partitions incomplete, expected 0", count)
+	}
+}
+
+func TestAgentMarksOldDisksWhenOnlyEmptiedServersCanEndorseIt(t *testing.T) {
+	c := startClusterWithBallots(t)
+	old := c.Servers[:2]
+	snapshots := []string{t.TempDir(), t.TempDir()}
+	c.killProcesses(old...)
+	for index, server := range old {
+		c.copyDirectory(server.DataDirectory, snapshots[index])
+	}
+	c.startProcesses(old...)
+	c.check(c.WaitUntilActive(t.Context()))
+	c.killProcesses(old...) // The agent must then see later positions before it can activate them again.
+	c.startProcesses(old...)
+	c.check(c.WaitUntilActive(t.Context()))
+	c.killProcesses(c.Servers...)
+	for index, server := range c.Servers {
+		c.check(os.RemoveAll(server.DataDirectory))
+		if index < len(old) {
+			c.copyDirectory(snapshots[index], server.DataDirectory)
+		}
+	}
+	c.startProcesses(c.Servers...)
+	c.waitUntil("an old disk is marked", func() bool {
+		return strings.Contains(old[0].ReadLogTail()+old[1].ReadLogTail(), "is an old copy")
+	})
 }
 
 func TestAgentIsAdmittedAfterARestartOfAllServers(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 // EndorseRequest asks a server to sign that it accepts the certificate of the sender, a repair agent.
 type EndorseRequest struct {
 	BootID uint64 // of the restarted server that will verify the endorsement
+	// IsForMark lets a server without data sign too. Its endorsement permits only a MarkStaleDisk.
+	IsForMark bool
 }
 
 // Endorsement is a server's signed answer to an EndorseRequest.

@@ -7,10 +7,17 @@ import (
 
 // requestAdmission relays the endorsements of one group to a restarted server, which then accepts this agent's role.
 // After a failure, the server's next Status reply asks again, and another group is tried.
+// The server's disk may then be old, so the agent gets the permission to mark it.
 func (c *Caller) requestAdmission(server cluster.Server, bootID uint64) {
+	if !c.relayEndorsements(server, &wire.EndorseRequest{BootID: bootID}) && !c.getPeer(server.ID).lacksData {
+		c.relayEndorsements(server, &wire.EndorseRequest{BootID: bootID, IsForMark: true})
+	}
+}
+
+func (c *Caller) relayEndorsements(server cluster.Server, request *wire.EndorseRequest) (isAdmitted bool) {
 	clusterMap := c.env.Store().Map()
 	thresholds := clusterMap.Thresholds()
-	endorse := &wire.Request{Kind: wire.KindEndorse, Map: clusterMap.ID(), Endorse: &wire.EndorseRequest{BootID: bootID}}
+	endorse := &wire.Request{Kind: wire.KindEndorse, Map: clusterMap.ID(), Endorse: request}
 	admit := &wire.AdmitRequest{}
 	c.RunFanOut(FanOut{
 		Servers:    c.selectEndorsers(clusterMap, c.getPeer(server.ID)),
@@ -25,9 +32,11 @@ func (c *Caller) requestAdmission(server cluster.Server, bootID uint64) {
 		IsSufficient: func() bool { return len(admit.Endorsements) >= thresholds.Exclusion },
 		GracePeriod:  CallTimeout,
 	})
-	if len(admit.Endorsements) >= thresholds.Exclusion {
-		_, _ = c.Call(server, &wire.Request{Kind: wire.KindAdmit, Map: clusterMap.ID(), Admit: admit})
+	if len(admit.Endorsements) < thresholds.Exclusion {
+		return false
 	}
+	_, err := c.Call(server, &wire.Request{Kind: wire.KindAdmit, Map: clusterMap.ID(), Admit: admit})
+	return err == nil
 }
 
 // selectEndorsers returns the next group for target in which enough members are expected to sign, or else just the next group.
