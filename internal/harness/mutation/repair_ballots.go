@@ -36,7 +36,7 @@ var repairBallotMutations = []Mutation{
 	},
 	{
 		Name: "change-needs-no-floors", File: "admin/membership/guards.go", Test: "TestChangeReplacesNoMemberOfAGroupWithoutFloors",
-		Old: "if lacksFloors[partition] {", New: "if lacksFloors[partition] && false {",
+		Old: "if lacksFloors[partition] && ", New: "if false && lacksFloors[partition] && ",
 	},
 	{
 		Name: "recover-keeps-terms", File: "admin/recovery/survey_floors.go", Test: "TestRecoverReplacesLostTermsWithoutASuspension",
