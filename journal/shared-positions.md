@@ -29,7 +29,7 @@ so that would apply after every power loss, and one liar could then block all of
 - Each agent sends up to 32 requests a second. While positions change, each has a table of about 130 bytes a server and a certificate. A server syncs one file and its directory at most once a second.
 - After a server's start, the agent needs one round to all servers and one more poll, within the catch-up's wait. A server that has just become silent prolongs the round to 2 s, and the copies during that wait are then skipped.
 - A server that cannot read its table, or a liar that pretends so, [delays the return from a power loss by up to 30 s](bugs/unreadable-table-counts-as-merged.md).
-- One new request, which a server of cde44df9 answers by closing the connection, so servers are upgraded first, as before. One new file on servers, which that release ignores. Four optional keys in `disk-positions`.
+- One new request, which a server of cde44df9 answers by closing the connection, so servers are upgraded first, as before. One new file on servers, which that release ignores. Five optional keys in `disk-positions`.
 - An unknown directory costs one more request, [for its term](directory-order.md).
 
 ## What remains of KB9
