@@ -11,6 +11,8 @@ Three testers each found one more such pair, because only one kind of removal, a
 2. After a recovery, a list that a source has emptied before the backup is no answer beside that source's `Patient` if the backup lacks that. Restore skips and marks it, also if it has survived with the same value.
 3. `--overwrite` skips a chart if a patient that the backup binds to it is no longer bound to it, and the chart has any entry that no restore of this backup has stored. That needs no clock, and no record that release 0.6.0 lacks.
 
+The model has added [further cases](bugs/restore-and-undo-paired-two-states-of-a-chart.md), mostly of backups that overlapped a command.
+
 A selection that would give one of the first two pairs was already refused.
 
 | Option | Result |
@@ -33,4 +35,5 @@ It has no archives, and so no history and no `revert`. Its recoveries lose recor
 
 ## Limits
 
+- [A restored binding](bugs/restored-binding-admits-entries-to-another-persons-chart.md) still fails a seed now and then.
 - A client can store another person beside the entries that `--overwrite` has returned to an empty chart.

@@ -94,7 +94,7 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 			return r.skipRecord(ctx, current, record, result.isOutdated)
 		}
 		addsPatient := chart.IsPatientKey(record.Key) && chart.HasEntries(record.Value) && !chart.HasEntries(current.Value)
-		if err == nil && addsPatient && result.isOutdated && !r.isDryRun {
+		if err == nil && addsPatient && !r.isDryRun {
 			result.unprovenKeys, err = r.markUnprovenLists(ctx, record.Key)
 		}
 	}

@@ -79,6 +79,10 @@ func readsAsEmpty(list envelope.Plaintext) bool {
 	return !chart.HasEntries(list.Value) && !envelope.HasIncompleteMark(list.Provenance)
 }
 
+func hasImportedEntry(list []byte) bool {
+	return slices.ContainsFunc(cmp.Or(fhir.ParseBundle(list), fhir.NewBundle()).Entries, (*fhir.Entry).HasSource)
+}
+
 func getPatientKey(key string) string { return chart.FormatPatientKey(chart.ParsePatientID(key)) }
 
 func formatChartPrefix(key string) string { return chart.FormatKey(chart.ParsePatientID(key), "") }
@@ -106,10 +110,15 @@ func (s *selectionCheck) selectCheck(saved envelope.Plaintext) func(context.Cont
 // isListMissing reports whether the list with key would read as empty once the restore has made its patient known.
 func (s *selectionCheck) isListMissing(ctx context.Context, key string) (bool, error) {
 	patient, err := s.ReadIfDecryptable(ctx, getPatientKey(key))
-	if err != nil || chart.HasEntries(patient.Value) {
+	if err != nil {
 		return false, err
 	}
 	list, err := s.ReadIfDecryptable(ctx, key)
+	// A client's Patient in a vacated chart may be another person than the backup's.
+	mayReplacePerson := s.options.Overwrite && provenance.Decode(list.Plaintext).GetDepartureTime() != 0 && !hasImportedEntry(patient.Value)
+	if chart.HasEntries(patient.Value) && !mayReplacePerson {
+		return false, err
+	}
 	isEdited := !list.Version.IsZero() && !provenance.Decode(bulk.GetPlaintext(list)).IsImported
 	keepsEdit := isEdited && !s.options.Overwrite
 	return err == nil && !keepsEdit && readsAsEmpty(list.Plaintext), err
@@ -155,11 +164,10 @@ func (s *selectionCheck) findEmptiedList(ctx context.Context, key string, saved 
 	}
 	stored := provenance.Decode(list.Plaintext)
 	hasLaterMark := !stored.HasSameImports(saved) && !stored.HasSameImports(provenance.Provenance{}) // a blind write leaves none
-	hasImportedEntry := slices.ContainsFunc(cmp.Or(fhir.ParseBundle(list.Value), fhir.NewBundle()).Entries, (*fhir.Entry).HasSource)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.emptiedLists[patientKey] = append(s.emptiedLists[patientKey], emptiedList{
-		key: key, patientHash: provenance.HashValue(patient.Plaintext), isImported: hasLaterMark || hasImportedEntry,
+		key: key, patientHash: provenance.HashValue(patient.Plaintext), isImported: hasLaterMark || hasImportedEntry(list.Value),
 	})
 	return nil
 }

@@ -10,9 +10,6 @@ import (
 
 // checkClientPersons refuses the return of the patient of request to target if a client has stored another person there.
 func (s *bindingStage) checkClientPersons(ctx context.Context, target identity.Chart, request chartRequest) error {
-	if request.Operation != operationReturn {
-		return nil
-	}
 	key := chart.FormatPatientKey(request.ChartID)
 	patient, err := s.store.ReadIfDecryptable(ctx, key)
 	if err == nil && target.HasClientStranger(s.getMemberID(request), identity.ParsePatientRecord(patient.Value)) {

@@ -247,3 +247,16 @@ func TestErasureOfAFormerChartKeepsThePatientWhoWasUnboundLater(t *testing.T) {
 	requireNoError(t, err)
 	f.checkCodes(formatKey(0), "secret-1")
 }
+
+// erasure-fuzzer-1
+func TestErasureCoversTheUndoLogsOfUndoneRunsInAnotherChart(t *testing.T) {
+	f := newMisfiledFixture(t)
+	f.checkConflicts(f.addPatientMap(f.newImport("north", formatAllergy("a", 7, "secret-2")), "7,2"))
+	for _, runID := range []string{"north-2", "north-1"} {
+		_, err := f.undoRun(runID)
+		requireNoError(t, err)
+	}
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,0"))
+	f.erasePatient()
+	f.checkErased()
+}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -21,14 +20,17 @@ import (
 
 // isErasedStep reports whether step is about an erased chart, or about its patient in a former chart.
 func (s *sourceEraser) isErasedStep(step merge.Step) bool {
-	return s.erasures.HasChartKey(step.Key) ||
-		slices.Contains(s.formerCharts[step.FindPatient()], chart.ParsePatientID(step.Key))
+	_, isErasedPatient := s.formerCharts[step.FindPatient()]
+	return s.erasures.HasChartKey(step.Key) || (isErasedPatient && chart.ParsePatientID(step.Key) != "")
 }
 
 // findUndoLogs adds the shards whose undo logs have an erased step, and notes the keys of all records of s.shards.
 func (s *sourceEraser) findUndoLogs(ctx context.Context) error {
 	candidates := s.shards
-	for _, chartID := range slices.Concat(append(slices.Collect(maps.Values(s.formerCharts)), slices.Collect(maps.Keys(s.erasures.Patients)))...) {
+	if len(s.formerCharts) > 0 { // A binding does not name the chart of an undone run.
+		candidates = s.state.Shards
+	}
+	for chartID := range s.erasures.Patients {
 		for _, resourceType := range chart.ResourceTypes {
 			if shard := plan.GetShard(chart.FormatKey(chartID, resourceType)); s.state.Shards.HasShard(shard) {
 				candidates.AddShard(shard)

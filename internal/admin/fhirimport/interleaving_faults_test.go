@@ -204,7 +204,11 @@ func (m *recoveryModel) writeAsClient() {
 		m.Memory.EditValue(formatKey(chartID), false, func(value []byte) []byte {
 			return []byte(strings.Replace(string(value), `"code"`, fmt.Sprintf(`"x%d":1,"code"`, m.random.Uint32()), 1))
 		})
-	} else if len(m.listChartCodes(chartID)) == 0 && !m.Memory.Records[formatKey(chartID)].IsIncomplete() {
+		return
+	}
+	// Nothing stops a client that registers D beside another person's entries, which include those of a write in flight.
+	hasLateWrite := m.lateWrite != nil && chart.ParsePatientID(m.lateKey) == fmt.Sprint(chartID)
+	if len(m.listChartCodes(chartID)) == 0 && !m.Memory.Records[formatKey(chartID)].IsIncomplete() && !hasLateWrite {
 		m.hasSouth = true // No operator would confirm that another patient is D.
 		m.Memory.EditValue(formatListKey(chartID, patientType), false, func([]byte) []byte {
 			return []byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatPerson(chartID, "D/1920") + `}]}`)
@@ -243,12 +247,22 @@ func (m *recoveryModel) runFaultStep() {
 	}
 }
 
+// failedSeeds have shown erasure-model-1 and erasure-model-2, and run in addition to those of the flags.
+var failedSeeds = []uint64{
+	6100121, 6100319, 6100508, 6100605, 6100804, 6101596, 6101974,
+	6102575, 6102771, 6102775, 6103049, 6104328, 6104435, 6104640, 6104694, 6104764,
+}
+
 // TestNoSequenceOfFaultsGivesAWrongChart continues after a failed seed, so that a campaign gives a failure rate.
 func TestNoSequenceOfFaultsGivesAWrongChart(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	counts := map[string]int{}
+	seeds := slices.Clone(failedSeeds)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			m := &recoveryModel{interleavingModel: &interleavingModel{
 				historyRunner: &historyRunner{testCluster: &testCluster{t: t}, imports: map[string]testImport{}},

@@ -96,8 +96,11 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string, isOutdated b
 		return true, nil
 	}
 	if !isOutdated {
-		if isOccupied, err := s.hasOtherOccupant(ctx, chartID); isOccupied || err != nil {
+		if isOccupied, err := s.hasOtherOccupant(ctx, key); isOccupied || err != nil {
 			return isOccupied, err
+		}
+		if empties, err := s.emptiesPatientsList(ctx, key); empties || err != nil {
+			return empties, err
 		}
 	}
 	shard := plan.GetShard(chartID)

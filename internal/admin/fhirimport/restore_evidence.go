@@ -37,12 +37,15 @@ type chartEvidence struct {
 	hasPatientRecord bool // in the backup
 	// joinedSources have an entry in the surviving Patient record, but none in the backup's.
 	joinedSources []string
+	// mayHaveRejoined means that a source with an entry in both has overlapped the export.
+	mayHaveRejoined bool
 }
 
 type emptiedList struct {
-	key      string
-	marks    provenance.Provenance
-	isRecent bool // that write may have overlapped the export
+	key          string
+	marks        provenance.Provenance
+	isRecent     bool // that write may have overlapped the export
+	hasDeparture bool
 }
 
 func (s *ledgerGuard) updateEvidence(chartID string, change func(*chartEvidence)) {
@@ -93,21 +96,27 @@ func (s *ledgerGuard) addSavedList(list envelope.Plaintext) {
 func (s *ledgerGuard) addJoinedSources(saved, current envelope.Plaintext) {
 	savedMarks := newSourceMarks(saved.Value)
 	for _, entry := range cmp.Or(fhir.ParseBundle(current.Value), fhir.NewBundle()).Entries {
-		if entry.HasSource() && !savedMarks.IsIncomplete(entry.GetSourceName()) {
-			s.updateEvidence(chart.ParsePatientID(saved.Key), func(evidence *chartEvidence) {
-				evidence.joinedSources = append(evidence.joinedSources, entry.GetSourceName())
-			})
+		if !entry.HasSource() {
+			continue
 		}
+		s.updateEvidence(chart.ParsePatientID(saved.Key), func(evidence *chartEvidence) {
+			if source := entry.GetSourceName(); !savedMarks.IsIncomplete(source) {
+				evidence.joinedSources = append(evidence.joinedSources, source)
+			} else if !s.isConsistent(source) {
+				evidence.mayHaveRejoined = true
+			}
+		})
 	}
 }
 
-// PrecedesReturn reports whether a source has emptied the backup's list with key by a departure, and has a patient in
-// the chart again. The surviving Patient record would make that list an answer.
+// PrecedesReturn reports whether a source has emptied the backup's list with key by a departure, and the chart may have
+// got a source's Patient since. The surviving Patient record would make that list an answer.
 func (s *ledgerGuard) PrecedesReturn(key string) bool {
 	evidence := s.getEvidence(chart.ParsePatientID(key))
-	return !s.Overwrite && slices.ContainsFunc(evidence.joinedSources, func(source string) bool {
-		return evidence.vacatedLists[key].GetMark(source) != 0
-	})
+	list := evidence.vacatedLists[key]
+	hasNewPatient := evidence.mayHaveRejoined || len(evidence.joinedSources) > 0
+	hasNewWriter := slices.ContainsFunc(evidence.joinedSources, func(source string) bool { return list.GetMark(source) != 0 })
+	return !s.Overwrite && (hasNewWriter || (hasNewPatient && list.GetDepartureTime() != 0))
 }
 
 // addOverlappedList notes a list of the backup that may be the result of an unbind which the export has overlapped.
@@ -118,7 +127,7 @@ func (s *ledgerGuard) addOverlappedList(list envelope.Plaintext, overlappedSourc
 		return
 	}
 	saved := provenance.Decode(list)
-	emptied := emptiedList{key: list.Key}
+	emptied := emptiedList{key: list.Key, hasDeparture: saved.GetDepartureTime() != 0}
 	hasWriter := false
 	for _, source := range overlappedSources {
 		if writeID := saved.GetMark(source); writeID != 0 {
@@ -165,6 +174,14 @@ func (s *ledgerGuard) PrepareSkip(ctx context.Context, saved, current envelope.P
 	}
 	marks.AddIncompleteMarks(newMarks(current))
 	marks.AddIncompleteMarks(provenance.Decode(saved))
+	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chart.ParsePatientID(saved.Key)))
+	if err != nil {
+		return marks, false, err
+	}
+	// The cluster may have lost the entries of a source that has entered the chart since, which no other source's import knows.
+	if owners := marks; !chart.IsPatientKey(saved.Key) && s.FollowsRecovery && owners.AddIncompleteMarks(newSourceMarks(patient.Value)) {
+		marks.SetIncomplete(provenance.RestoreOwner, true)
+	}
 	_, err = s.PrepareWrite(ctx, bulk.RestoredWrite{Record: saved, IsReplaced: true, IsOutdated: true})
 	return marks, true, err
 }

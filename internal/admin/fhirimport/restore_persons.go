@@ -146,6 +146,8 @@ func (s *ledgerGuard) comparePersons(ctx context.Context, saved bulk.Record) err
 		return s.compareLists(ctx, saved.Plaintext, current.Plaintext)
 	case identity.ParsePatientRecord(saved.Value).Contradicts(identity.ParsePatientRecord(current.Value)):
 		s.addContradictedChart(chart.ParsePatientID(saved.Key))
+	case s.wasRemovedDuringExport(saved.Plaintext) && chart.HasEntries(current.Value):
+		s.foreignCharts.Store(chart.ParsePatientID(saved.Key), true) // The export may have read the other lists before that.
 	default:
 		s.addJoinedSources(saved.Plaintext, current.Plaintext)
 	}

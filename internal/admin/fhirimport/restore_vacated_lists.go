@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -45,10 +46,15 @@ type boundCharts struct {
 	chartIDs map[fhir.SourcePatient]string // nil until the shard has been read
 }
 
-// hasOtherOccupant reports whether a patient that the backup binds to the chart with chartID has left it, and the chart
+// hasOtherOccupant reports whether a patient that the backup binds to the chart of key has left it, and the chart
 // has entries, which may then be another person's. The first call for a chart precedes the restore's writes to it.
-func (s *ledgerGuard) hasOtherOccupant(ctx context.Context, chartID string) (bool, error) {
-	if hasLeft, err := s.hasFormerMember(ctx, chartID); !hasLeft || err != nil {
+func (s *ledgerGuard) hasOtherOccupant(ctx context.Context, key string) (bool, error) {
+	chartID := chart.ParsePatientID(key)
+	hasLeft, err := s.hasFormerMember(ctx, chartID)
+	if err == nil && !hasLeft {
+		hasLeft, err = s.isVacatedForClient(ctx, key)
+	}
+	if !hasLeft || err != nil {
 		return false, err
 	}
 	check, _ := s.occupancyChecks.LoadOrStore(chartID, sync.OnceValues(func() (bool, error) { return s.hasOwnEntries(ctx, chartID) }))
@@ -57,6 +63,41 @@ func (s *ledgerGuard) hasOtherOccupant(ctx context.Context, chartID string) (boo
 		s.occupancyChecks.Delete(chartID)
 	}
 	return isOccupied, err
+}
+
+// isVacatedForClient reports whether import has vacated a list in the chart of key since the backup, and a client has stored
+// its Patient. The binding outlasts a source's deletion of its patient, and the first phases of an undo.
+func (s *ledgerGuard) isVacatedForClient(ctx context.Context, key string) (bool, error) {
+	chartID := chart.ParsePatientID(key)
+	if len(s.savedMembers[chartID]) == 0 {
+		return false, nil
+	}
+	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
+	if err != nil || !chart.HasEntries(patient.Value) || len(listSourceURLs(patient.Value)) > 0 {
+		return false, err
+	}
+	for _, resourceType := range chart.ResourceTypes {
+		listKey := chart.FormatKey(chartID, resourceType)
+		if listKey != key && !chart.HasListType(envelope.FindListTypes(patient.Provenance), resourceType) {
+			continue
+		}
+		list, err := s.store.ReadIfDecryptable(ctx, listKey)
+		if err != nil || provenance.Decode(list.Plaintext).GetDepartureTime() > s.BackupTime {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// emptiesPatientsList reports whether the backup's list with key was vacated or filled during the export, and its chart has a Patient.
+func (s *ledgerGuard) emptiesPatientsList(ctx context.Context, key string) (bool, error) {
+	chartID := chart.ParsePatientID(key)
+	isVacated := func(emptied emptiedList) bool { return emptied.key == key && emptied.hasDeparture }
+	if !slices.ContainsFunc(s.getEvidence(chartID).emptiedLists, isVacated) {
+		return false, nil
+	}
+	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
+	return chart.HasEntries(patient.Value), err
 }
 
 // hasOwnEntries reports whether the chart with chartID has an entry that no restore of this backup can have stored.
@@ -120,4 +161,14 @@ func (s *ledgerGuard) findFirstPatients(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// wasRemovedDuringExport reports whether saved, a Patient record of the backup, has lost its last entry since the export began.
+func (s *ledgerGuard) wasRemovedDuringExport(saved envelope.Plaintext) bool {
+	for source := range s.SourceStates {
+		if !s.isConsistent(source) && provenance.Decode(saved).GetMark(source) > s.BackupTime {
+			return !chart.HasEntries(saved.Value)
+		}
+	}
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // patientRemovals each take the Patient and the allergy of newNamedChartOfA out of chart 0.
@@ -131,5 +132,23 @@ func TestUndoReturnsNoPatientToAChartInWhichAClientHasStoredAnother(t *testing.T
 func (c *testCluster) putPatientOfB() {
 	c.Memory.EditValue(patientKey, true, func([]byte) []byte {
 		return []byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatPatient(0, "B", 1990) + `}]}`)
+	})
+}
+
+func TestRestoredBindingAdmitsNoEntryToAChartOfAnotherPerson(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "erasure-model-3", "expected one person", func(t *testing.T) {
+		r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
+		saved := r.beginBackup().Finish()
+		requireNoError(t, r.unbindUnderLock())
+		_, err := r.importUnderLock(r.parseImport("south", strings.Fields("map=9:0 9=C 9:egg complete confirm=dry-run")))
+		requireNoError(t, err)
+		r.losePersonRecords()
+		r.restoreUnlessOtherPerson(saved)
+		r.dropAbsentShards()
+		r.importChartOfA()
+		if codes := r.ListCodes(formatKey(0)); hasAny(codes, "latex") && hasAny(codes, "egg") && !r.Memory.Records[formatKey(0)].IsIncomplete() {
+			t.Errorf("the chart has %q, expected one person", codes)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
+	"pickett.example/maskstore/internal/chart"
 )
 
 // ParseRunID returns the source and the number in an ImportResult.RunID.
@@ -167,6 +169,10 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 			}
 			if err == nil {
 				err = r.plan.AddVisit(key)
+			}
+			// A restore may have returned a Patient that the run has not written, and that must leave with these entries.
+			if chartID := chart.ParsePatientID(key); err == nil && chartID != "" && slices.ContainsFunc(r.state.Problems, isRestoredLists) {
+				err = r.plan.AddVisit(chart.FormatPatientKey(chartID))
 			}
 		}
 		return shardBytes + encodedBytes, err
