@@ -35,5 +35,5 @@ It has no archives, and so no history and no `revert`. Its recoveries lose recor
 
 ## Limits
 
-- [A restored binding](bugs/restored-binding-admits-entries-to-another-persons-chart.md) still fails a seed now and then.
+- Restore returns the [bindings of a chart that it skips](bugs/restored-binding-admits-entries-to-another-persons-chart.md). Only the marks keep two persons from being an answer there.
 - A client can store another person beside the entries that `--overwrite` has returned to an empty chart.

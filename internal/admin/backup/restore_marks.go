@@ -29,7 +29,30 @@ func (r *recordRestorer) skipRecord(ctx context.Context, current records.Record,
 	if err != nil || !isMarked {
 		return difference, err
 	}
+	if chart.IsPatientKey(record.Key) && chart.HasEntries(record.Value) && !chart.HasEntries(current.Value) {
+		if difference.unprovenKeys, err = r.markSurvivors(ctx, record.Key); err != nil {
+			return difference, err
+		}
+	}
 	return difference, r.addMarks(ctx, record.Key, current, marks)
+}
+
+// markSurvivors precedes the skip of the lost Patient with key. The restored binding lets an import store that Patient
+// again, beside the surviving entries of the chart's next person, so only an operator may remove these marks.
+func (r *recordRestorer) markSurvivors(ctx context.Context, key string) (markedKeys []string, err error) {
+	var marks provenance.Provenance
+	marks.SetIncomplete(provenance.RestoreOwner, true)
+	for listKey := range r.guard.ListUnprovenLists(key) {
+		list, err := r.ReadIfDecryptable(ctx, listKey)
+		if err == nil && chart.HasEntries(list.Value) {
+			markedKeys = append(markedKeys, listKey)
+			err = r.addMarks(ctx, listKey, list, marks)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return markedKeys, nil
 }
 
 // markUnprovenLists precedes the write of the Patient with key, which would make those lists an answer.

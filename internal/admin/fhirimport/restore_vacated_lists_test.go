@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 // patientRemovals each take the Patient and the allergy of newNamedChartOfA out of chart 0.
@@ -135,20 +134,19 @@ func (c *testCluster) putPatientOfB() {
 	})
 }
 
-func TestRestoredBindingAdmitsNoEntryToAChartOfAnotherPerson(t *testing.T) {
+// erasure-model-3
+func TestRestoredBindingGivesNoAnswerWithAnotherPersonsEntries(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "erasure-model-3", "expected one person", func(t *testing.T) {
-		r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
-		saved := r.beginBackup().Finish()
-		requireNoError(t, r.unbindUnderLock())
-		_, err := r.importUnderLock(r.parseImport("south", strings.Fields("map=9:0 9=C 9:egg complete confirm=dry-run")))
-		requireNoError(t, err)
-		r.losePersonRecords()
-		r.restoreUnlessOtherPerson(saved)
-		r.dropAbsentShards()
-		r.importChartOfA()
-		if codes := r.ListCodes(formatKey(0)); hasAny(codes, "latex") && hasAny(codes, "egg") && !r.Memory.Records[formatKey(0)].IsIncomplete() {
-			t.Errorf("the chart has %q, expected one person", codes)
-		}
-	})
+	r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
+	saved := r.beginBackup().Finish()
+	requireNoError(t, r.unbindUnderLock())
+	_, err := r.importUnderLock(r.parseImport("south", strings.Fields("map=9:0 9=C 9:egg complete confirm=dry-run")))
+	requireNoError(t, err)
+	r.losePersonRecords()
+	r.restoreUnlessOtherPerson(saved)
+	r.dropAbsentShards()
+	r.importChartOfA()
+	if codes := r.ListCodes(formatKey(0)); hasAny(codes, "latex") && hasAny(codes, "egg") && !r.Memory.Records[formatKey(0)].IsIncomplete() {
+		t.Errorf("the chart has %q, expected one person", codes)
+	}
 }
