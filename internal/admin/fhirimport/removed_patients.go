@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/chart"
 )
 
@@ -14,7 +13,7 @@ func (r *importRun) keepsRemovedPatient(ctx context.Context, key string) (bool, 
 	chartID := chart.ParsePatientID(key)
 	patientKey := chart.FormatPatientKey(chartID)
 	patient, err := r.ReadIfDecryptable(ctx, patientKey)
-	if err != nil || !merge.HasEditedPatient(bulk.GetPlaintext(patient)) {
+	if err != nil || !chart.HasEntries(patient.Value) {
 		return false, err
 	}
 	if r.options.IsDryRun {

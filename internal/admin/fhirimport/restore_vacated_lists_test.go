@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/bulk"
 )
 
 // patientRemovals each take the Patient and the allergy of newNamedChartOfA out of chart 0.
@@ -148,5 +149,20 @@ func TestRestoredBindingGivesNoAnswerWithAnotherPersonsEntries(t *testing.T) {
 	r.importChartOfA()
 	if codes := r.ListCodes(formatKey(0)); hasAny(codes, "latex") && hasAny(codes, "egg") && !r.Memory.Records[formatKey(0)].IsIncomplete() {
 		t.Errorf("the chart has %q, expected one person", codes)
+	}
+}
+
+// erasure-model-4
+func TestImportAfterAnInterruptedUndoEmptiesNoListOfAKeptPatient(t *testing.T) {
+	t.Parallel()
+	for writeCount, isKilled := 0, true; isKilled; writeCount++ {
+		c := newNamedChartOfA(t)
+		c.limitWrites(writeCount)
+		_, err := c.Undo(t.Context(), "north-1", "", ImportOptions{Options: bulk.Options{Concurrency: 1}})
+		isKilled = errors.Is(err, errKilled)
+		c.Memory.InterceptWrite = nil
+		_, _, err = c.runImport(t.Context(), c.newImport("north", formatPatient(1, "B", 1990), formatAllergy("b", 1, "egg")).markComplete())
+		requireNoError(t, err)
+		c.checkAllergyIsNotEmpty()
 	}
 }

@@ -1,18 +1,11 @@
 package merge
 
 import (
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/chart"
-	"pickett.example/maskstore/internal/envelope"
 )
 
 // This file handles a chart that keeps an edited Patient after its source has removed that patient.
 // The FHIR API would take the lists that the source has emptied for true ones. See journal/removed-patients.md.
-
-// HasEditedPatient reports whether patient, a chart's Patient record, may have an entry that import cannot remove.
-func HasEditedPatient(patient envelope.Plaintext) bool {
-	return !provenance.Decode(patient).IsImported && chart.HasEntries(patient.Value)
-}
 
 // KeepsRemovedPatient reports whether the source has no Patient for this list, but the list still has one of its entries.
 func (l Ledger) KeepsRemovedPatient() bool {
