@@ -66,12 +66,10 @@ func (s *ledgerGuard) hasOtherOccupant(ctx context.Context, key string) (bool, e
 }
 
 // isVacatedForClient reports whether import has vacated a list in the chart of key since the backup, and a client has stored
-// its Patient. The binding outlasts a source's deletion of its patient, and the first phases of an undo.
+// its Patient. The binding outlasts a source's deletion of its patient, and the first phases of an undo,
+// and a backup that has overlapped an undo may lack it.
 func (s *ledgerGuard) isVacatedForClient(ctx context.Context, key string) (bool, error) {
 	chartID := chart.ParsePatientID(key)
-	if len(s.savedMembers[chartID]) == 0 {
-		return false, nil
-	}
 	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
 	if err != nil || !chart.HasEntries(patient.Value) || len(listSourceURLs(patient.Value)) > 0 {
 		return false, err
