@@ -28,11 +28,13 @@ type Health struct {
 	Connected bool
 	IsLossy   bool // see LinkLossy
 	IsUntried bool // see LinkUntried
+	// HasBacklog is wire.Reply.HasBacklog of the latest lookup.
+	HasBacklog bool
 	// RoundTrip and RoundTripDeviation are moving averages over the lookups (Read, Query and Fetch),
 	// including those answered after their timeout. The first connection seeds them.
 	RoundTrip          time.Duration
 	RoundTripDeviation time.Duration
-	MinRoundTrip       time.Duration // the lowest RoundTrip so far
+	MinRoundTrip       time.Duration // the lowest RoundTrip so far, which rises with BaseRoundTrip
 	BaseRoundTrip      time.Duration // the lowest sample, which slowly follows a longer route
 	LastReplyAt        time.Duration
 	// WaitingSince is when the current silence began, or 0 if no request is unanswered.
@@ -49,10 +51,10 @@ func (h Health) GetTimeout() time.Duration {
 type healthEstimator struct {
 	roundTrip, roundTripDeviation, minRoundTrip atomic.Int64
 	baseRoundTrip, lastReplyAt, waitingSince    atomic.Int64
+	hasBacklog                                  atomic.Bool
 
 	// queueingDelay is the excess over baseRoundTrip of the sample at sampledAt.
 	queueingDelay, sampledAt time.Duration
-	hasBacklog               bool // wire.Reply.HasBacklog of that sample
 	// These describe the current run of samples far below the averages.
 	lowSampleCount int
 	lowSince       time.Duration
@@ -63,6 +65,7 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 		Connected:          state >= LinkConnected,
 		IsLossy:            state == LinkLossy,
 		IsUntried:          state == LinkUntried,
+		HasBacklog:         h.hasBacklog.Load(),
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
 		MinRoundTrip:       time.Duration(h.minRoundTrip.Load()),
@@ -75,8 +78,9 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 func (h *healthEstimator) setRoundTrip(mean, deviation time.Duration) {
 	h.roundTrip.Store(int64(mean))
 	h.roundTripDeviation.Store(int64(deviation))
-	if lowest := h.minRoundTrip.Load(); lowest == 0 || int64(mean) < lowest {
-		h.minRoundTrip.Store(int64(mean))
+	previous := h.minRoundTrip.Load()
+	if lowest := min(max(cmp.Or(previous, int64(mean)), h.baseRoundTrip.Load()), int64(mean)); lowest != previous {
+		h.minRoundTrip.Store(lowest)
 	}
 }
 

@@ -170,7 +170,7 @@ func (p *Peer) Health() Health { return p.health.getHealth(p.State()) }
 func (p *Peer) GetSharedQueueingDelay(now time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.health.hasBacklog || p.largeBytes > 0 || int64(now) < p.downlink.large.busyUntil.Load() {
+	if !p.health.hasBacklog.Load() || p.largeBytes > 0 || int64(now) < p.downlink.large.busyUntil.Load() {
 		return 0
 	}
 	return p.health.getQueueingDelay(now)

@@ -88,7 +88,9 @@ func (r receiver) acceptReplyLocked(now time.Duration, c *call, reply *wire.Repl
 	// A call that was queued after its reply arrived can match only if the server guessed its ID.
 	if IsLookup(c.kind) && c.queuedAt < now {
 		r.health.recordRoundTrip(now, now-c.queuedAt)
-		r.health.hasBacklog = reply.HasBacklog
+		if r.health.hasBacklog.Load() != reply.HasBacklog { // An atomic store costs more than a load.
+			r.health.hasBacklog.Store(reply.HasBacklog)
+		}
 	}
 	if c.window <= 0 {
 		r.setStateLocked(c, callFree)

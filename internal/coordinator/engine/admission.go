@@ -34,6 +34,8 @@ var DefaultLimits = Limits{BatchingCount: 4, SaturationCount: 32, SlotCount: 512
 const (
 	// maxQueueTime bounds the wait for a slot, and so the time for which an overload outlasts its cause.
 	maxQueueTime = time.Second
+	// maxWithholdingTime bounds the wait for a slot that is free. It is far above that wait at the peak load.
+	maxWithholdingTime = 100 * time.Millisecond
 	// slowJobTime shows congestion. A read waits for the same record's read that has taken this long, and shares the next.
 	slowJobTime = 100 * time.Millisecond
 )
@@ -54,7 +56,8 @@ type scheduler struct {
 	engine          *Engine
 	limits          Limits
 	boundStartBatch func()       // allocated once
-	queueingDelay   atomic.Int64 // the latest plan's round-trip time above the lowest seen
+	queueingDelay   atomic.Int64 // the latest plan's round-trip time above rpc.Health.MinRoundTrip
+	hasBacklog      atomic.Bool  // that plan's members confirm the queue
 	hasLeader       atomic.Bool  // a call of startBatch is due; written under mutex
 
 	mutex          sync.Mutex // also guards the fields of each job that say so
@@ -132,15 +135,25 @@ func (s *scheduler) getLoadLocked(now time.Duration) load {
 
 // hasFreeSlotLocked offers only a quarter of the slots while requests wait in long queues. The path is
 // then full, and more jobs in flight would only push each other's state out of the processor's cache.
-func (s *scheduler) hasFreeSlotLocked() bool {
-	if time.Duration(s.queueingDelay.Load()) >= maxBatchDelay {
+// A longer route looks like such a queue, so unless the servers confirm it, a job that has waited for a withheld slot gets it.
+func (s *scheduler) hasFreeSlotLocked(now time.Duration, j *job) bool {
+	if time.Duration(s.queueingDelay.Load()) >= maxBatchDelay && (j.mayWaitForWithheldSlot(now) || s.hasBacklog.Load()) {
 		return s.freeSlotCount > s.limits.SlotCount*3/4
 	}
 	return s.freeSlotCount > 0
 }
 
+// mayWaitForWithheldSlot allows maxWithholdingTime, or a quarter of a shorter timeout.
+func (j *job) mayWaitForWithheldSlot(now time.Duration) bool {
+	if len(j.operations) == 0 {
+		return false // Its entry must not hide the jobs behind it.
+	}
+	oldest := j.operations[0]
+	return now-oldest.calledAt < min(maxWithholdingTime, (oldest.Deadline-oldest.calledAt)/4)
+}
+
 func (s *scheduler) enqueueLocked(now time.Duration, j *job) {
-	if s.hasFreeSlotLocked() && !s.isHeldBackLocked(now, j) {
+	if s.hasFreeSlotLocked(now, j) && !s.isHeldBackLocked(now, j) {
 		s.assignSlotLocked(j)
 		return
 	}
@@ -159,7 +172,7 @@ func (s *scheduler) releaseSlotLocked(now time.Duration, j *job) {
 		return
 	}
 	j.hasSlot = false
-	for s.freeSlotCount++; len(s.queue) > 0 && s.hasFreeSlotLocked() && !s.isHeldBackLocked(now, s.queue[0]); {
+	for s.freeSlotCount++; len(s.queue) > 0 && s.hasFreeSlotLocked(now, s.queue[0]) && !s.isHeldBackLocked(now, s.queue[0]); {
 		if queued := s.dequeueLocked(now); queued != nil {
 			s.assignSlotLocked(queued)
 		}

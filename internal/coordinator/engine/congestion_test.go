@@ -186,3 +186,43 @@ func TestSecondRoundBesideAnUploadIsNoQueueing(t *testing.T) {
 		requireEqual(t, "whether the window applies", f.scheduler.window.isFull(f.now, DefaultLimits.SlotCount), expected)
 	}
 }
+
+// s2core-3: the rise looks like a queue, for which a saturated client withholds three quarters of its slots.
+func TestLongerRouteWithholdsNoNeededSlot(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	for member, link := range f.links {
+		link.alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
+			reply.HasBacklog = member < 2 // b members lie
+			return 250 * time.Millisecond
+		}
+	}
+	const callCount = 8000 // About 300 are in flight.
+	var results callResults
+	for number := range callCount {
+		f.startCall(number, DefaultTimeout, &results)
+		f.runFor(time.Millisecond)
+	}
+	f.runFor(DefaultTimeout)
+	requireEqual(t, "number of successful calls", len(results.reads)+len(results.hotReads)+len(results.writes), callCount)
+	if longest := slices.Max(results.reads); longest > 500*time.Millisecond {
+		t.Errorf("the longest read took %v, expected at most 500ms", longest)
+	}
+	f.requireReleased()
+}
+
+// s2core-3
+func TestQueueingDelayEndsAfterALongerRoute(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	f.alterAllLinks(func(*wire.Request, *wire.Reply) time.Duration { return 250 * time.Millisecond })
+	for range 600 {
+		f.startRead(DefaultTimeout)
+		f.runFor(time.Second)
+	}
+	for number := range 2 * DefaultLimits.SaturationCount {
+		f.startOperation(&testOperation{Operation: Operation{Record: newRecordID(number)}}, DefaultTimeout)
+	}
+	f.runFor(time.Second)
+	if delay := time.Duration(f.scheduler.queueingDelay.Load()); delay >= maxBatchDelay {
+		t.Errorf("the queueing delay is %v after 10 minutes, expected under %v", delay, maxBatchDelay)
+	}
+}
