@@ -45,7 +45,7 @@ type acceptedConnection struct {
 
 func (a *acceptedConnection) Respond(reply *wire.Reply) {
 	if payloadBytes := len(reply.Value) + len(reply.Table); payloadBytes > tlsconn.MaxUnchargedBytes {
-		if a.reserveReply(payloadBytes) {
+		if a.reserveReply(payloadBytes, reply.ValueVersion) {
 			defer a.listener.queuedReplyBytes.Add(-int64(payloadBytes)) // The queue has charged the frame by then.
 		} else {
 			reply = &wire.Reply{Kind: reply.Kind, ID: reply.ID, Status: wire.StatusOverloaded}

@@ -15,6 +15,8 @@ const (
 	// may take them only to maxQueuedLargeReplyBytes, so that slow readers of those leave room for the others.
 	maxQueuedReplyBytes      = 48 << 20
 	maxQueuedLargeReplyBytes = 32 << 20
+	// A large value of which no copy is queued may use firstCopyBytes more, so that the readers of a few records cannot take all.
+	firstCopyBytes = 8 << 20
 	// While the budget refuses replies, a connection that holds a part of it must accept minDeliveredBytes in each
 	// deliveryCheckInterval. The count may lag by a write of 128 KiB, so half of the slowest supported link suffices.
 	deliveryCheckInterval = 5 * time.Second
@@ -26,6 +28,9 @@ type replyBudget struct {
 	queuedReplyBytes atomic.Int64 // see tlsconn.Conn.TotalQueuedBytes
 	evictionMutex    sync.Mutex
 	nextEvictionAt   time.Duration
+
+	copiesMutex sync.Mutex
+	largeValues map[*acceptedConnection]wire.Version // each connection's last one, which may have left its queue
 }
 
 // deliveryProgress is the state of a connection at the previous check.
@@ -36,17 +41,41 @@ type deliveryProgress struct {
 
 // reserveReply adds payloadBytes to the budget, unless it returns false. It admits every reply to a repair agent
 // or an administrator, which are few, and whose work must go on while clients overload the server.
-func (a *acceptedConnection) reserveReply(payloadBytes int) bool {
-	l, maxBytes := a.listener, int64(maxQueuedReplyBytes)
+func (a *acceptedConnection) reserveReply(payloadBytes int, version wire.Version) bool {
+	l := a.listener
+	totalBytes := l.queuedReplyBytes.Add(int64(payloadBytes))
+	isAdmitted := totalBytes <= maxQueuedReplyBytes
 	if payloadBytes > wire.MaxSmallValueBytes {
-		maxBytes = maxQueuedLargeReplyBytes
+		isAdmitted = l.admitLargeValue(a, version, totalBytes)
 	}
-	if l.queuedReplyBytes.Add(int64(payloadBytes)) <= maxBytes || a.Session.Identity.Role != pki.RoleClient {
+	if isAdmitted || a.Session.Identity.Role != pki.RoleClient {
 		return true
 	}
 	l.queuedReplyBytes.Add(-int64(payloadBytes))
 	l.evictStalledReaders(clock.Now())
 	return false
+}
+
+// admitLargeValue takes the budget's totalBytes with the value of version.
+func (b *replyBudget) admitLargeValue(a *acceptedConnection, version wire.Version, totalBytes int64) bool {
+	b.copiesMutex.Lock()
+	defer b.copiesMutex.Unlock()
+	maxBytes := int64(maxQueuedLargeReplyBytes + firstCopyBytes)
+	for other, queued := range b.largeValues {
+		if other.GetChargedBytes() == 0 {
+			delete(b.largeValues, other)
+		} else if queued == version {
+			maxBytes = maxQueuedLargeReplyBytes
+		}
+	}
+	if totalBytes > maxBytes {
+		return false
+	}
+	if b.largeValues == nil {
+		b.largeValues = map[*acceptedConnection]wire.Version{}
+	}
+	b.largeValues[a] = version
+	return true
 }
 
 // evictStalledReaders keeps clients that have stopped reading from holding the budget until their writes time out.

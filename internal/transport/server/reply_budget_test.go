@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/tlsconn"
@@ -51,4 +52,48 @@ func TestRepliesOfAllConnectionsShareOneBudget(t *testing.T) {
 			t.Errorf("after a check for stalled readers, the admission of a value is %t, expected %t", isSent, isExpected)
 		}
 	}
+}
+
+// admitsValue reports whether a new workstation that never reads gets a value of the largest size, which number identifies.
+func admitsValue(l *Listener, number uint64) bool {
+	a := l.newConnection()
+	a.Session = &tlsconn.Session{Identity: pki.Identity{Role: pki.RoleClient}}
+	version := wire.Version{Counter: number}
+	a.Respond(&wire.Reply{Kind: wire.KindRead, ID: 1, Committed: version, ValueVersion: version, Value: make([]byte, wire.MaxValueBytes)})
+	return a.GetUnsentBytes() > wire.MaxValueBytes
+}
+
+func newBudgetListener(t *testing.T) *Listener {
+	netListener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { netListener.Close() })
+	return NewListener(netListener, ListenerOptions{TLSConfig: serverCredentials.NewServerTLSConfig(nil)})
+}
+
+// s2core-6
+func TestSlowReadersOfFewValuesLeaveRoomForAnother(t *testing.T) {
+	l := newBudgetListener(t)
+	for index := range uint64(30) {
+		admitsValue(l, 1+index%3)
+	}
+	if !admitsValue(l, 4) {
+		t.Error("a value without a queued copy is refused")
+	}
+	for number := range uint64(10) {
+		admitsValue(l, 5+number)
+	}
+	if queuedBytes := l.queuedReplyBytes.Load(); queuedBytes > 40<<20 {
+		t.Errorf("%d bytes are queued, expected at most 40 MiB", queuedBytes)
+	}
+}
+
+func TestSlowReadersOfManyValuesLeaveRoomForAnother(t *testing.T) {
+	knownbug.ExpectFailure(t, "s2core-6", "a further value is refused", func(t *testing.T) {
+		l := newBudgetListener(t)
+		for number := range uint64(20) {
+			admitsValue(l, 1+number)
+		}
+		if !admitsValue(l, 21) {
+			t.Error("a further value is refused")
+		}
+	})
 }
