@@ -44,4 +44,4 @@ Two kinds of memory remain outside the budgets. Neither has been shown to exceed
 ## Cost
 
 A member that lags by more than the budget misses writes until anti-entropy repairs them. It missed them before too, from 40 MiB on.
-A server sends at most seven values of 4 MiB to workstations at a time, and further readers ask another member. No format has changed.
+A server sends at most seven copies of a value of 4 MiB to workstations at a time, and further readers ask another member. No format has changed.

@@ -37,6 +37,8 @@ type call struct {
 	tableLimit    int32 // the part of replyLimit that is for a request table
 	kind          wire.Kind
 	state         callState
+	isRepeated    bool   // see Receiver.HandleDelayedSend
+	ticketNumber  uint32 // see ticketLossMeter
 	followUpCount uint8
 }
 

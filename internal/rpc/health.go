@@ -30,12 +30,15 @@ type Health struct {
 	IsUntried bool // see LinkUntried
 	// HasBacklog is wire.Reply.HasBacklog of the latest lookup.
 	HasBacklog bool
+	// LossPercent is the share of the latest Ticket requests that were lost, or whose replies were. It is 0 if there were few.
+	LossPercent int32
 	// RoundTrip and RoundTripDeviation are moving averages over the lookups (Read, Query and Fetch),
 	// including those answered after their timeout. The first connection seeds them.
 	RoundTrip          time.Duration
 	RoundTripDeviation time.Duration
 	MinRoundTrip       time.Duration // the lowest RoundTrip so far, which rises with BaseRoundTrip
 	BaseRoundTrip      time.Duration // the lowest sample, which slowly follows a longer route
+	TicketRoundTrip    time.Duration // a moving average over the Tickets, or 0; a client that only edits sends no lookup
 	LastReplyAt        time.Duration
 	// WaitingSince is when the current silence began, or 0 if no request is unanswered.
 	// A request still counts as unanswered for some seconds after its timeout.
@@ -52,6 +55,8 @@ type healthEstimator struct {
 	roundTrip, roundTripDeviation, minRoundTrip atomic.Int64
 	baseRoundTrip, lastReplyAt, waitingSince    atomic.Int64
 	hasBacklog                                  atomic.Bool
+	ticketRoundTrip                             atomic.Int64
+	ticketLoss                                  ticketLossMeter
 
 	// queueingDelay is the excess over baseRoundTrip of the sample at sampledAt.
 	queueingDelay, sampledAt time.Duration
@@ -66,10 +71,12 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 		IsLossy:            state == LinkLossy,
 		IsUntried:          state == LinkUntried,
 		HasBacklog:         h.hasBacklog.Load(),
+		LossPercent:        h.ticketLoss.lossPercent.Load(),
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
 		MinRoundTrip:       time.Duration(h.minRoundTrip.Load()),
 		BaseRoundTrip:      time.Duration(cmp.Or(h.baseRoundTrip.Load(), h.roundTrip.Load())),
+		TicketRoundTrip:    time.Duration(h.ticketRoundTrip.Load()),
 		LastReplyAt:        time.Duration(h.lastReplyAt.Load()),
 		WaitingSince:       time.Duration(h.waitingSince.Load()),
 	}
@@ -96,6 +103,19 @@ func (h *healthEstimator) recordReply(now time.Duration) {
 	if h.lastReplyAt.Load() != int64(now) {
 		h.lastReplyAt.Store(int64(now))
 		h.waitingSince.Store(int64(now))
+	}
+}
+
+// recordTicketRoundTrip also restarts the lookups' averages if they are far too high. A slow
+// handshake may have seeded them, and a client that only edits would repeat each lost datagram late.
+func (h *healthEstimator) recordTicketRoundTrip(sample time.Duration) {
+	mean := cmp.Or(time.Duration(h.ticketRoundTrip.Load()), sample)
+	mean += (sample - mean) / 4
+	h.ticketRoundTrip.Store(int64(mean))
+	lookups := Health{RoundTrip: time.Duration(h.roundTrip.Load()), RoundTripDeviation: time.Duration(h.roundTripDeviation.Load())}
+	tickets := Health{RoundTrip: max(mean, sample), RoundTripDeviation: max(mean, sample) / 4}
+	if 2*lookups.GetTimeout() > 3*tickets.GetTimeout() {
+		h.setRoundTrip(tickets.RoundTrip, tickets.RoundTripDeviation)
 	}
 }
 

@@ -73,3 +73,16 @@ func TestServerClockKeepsTheLeastDelayedRecentTimestamp(t *testing.T) {
 		}
 	}
 }
+
+// s2core-1
+func TestTicketsCorrectTheEstimateFromASlowHandshake(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	for seed, expected := range map[time.Duration]time.Duration{10 * roundTrip: roundTrip, roundTrip * 5 / 4: roundTrip * 5 / 4} {
+		var h healthEstimator
+		h.seedRoundTrip(seed)
+		h.recordTicketRoundTrip(roundTrip)
+		if actual := h.getHealth(LinkLossy).RoundTrip; actual != expected {
+			t.Errorf("after a seed of %v, RoundTrip is %v, expected %v", seed, actual, expected)
+		}
+	}
+}

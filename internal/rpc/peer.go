@@ -139,6 +139,10 @@ func (p *Peer) SendValue(
 	c.replyLimit = int32(request.GetReplyLimit())
 	c.tableLimit = int32(request.GetTableLimit())
 	c.window, c.deadline = request.Window, attempt.Deadline
+	c.isRepeated = false
+	if request.Kind == wire.KindTicket {
+		c.ticketNumber = p.health.ticketLoss.allocateNumber()
+	}
 	p.waitingCount++
 	if p.largeBytes == 0 {
 		p.uploadSilentSince = now

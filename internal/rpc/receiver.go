@@ -28,6 +28,7 @@ func (r receiver) HandleDelayedSend(id uint64, sentAt time.Duration) {
 	defer r.mutex.Unlock()
 	if c := r.calls.findCall(id); c != nil {
 		c.queuedAt = sentAt
+		c.isRepeated = true
 	}
 }
 
@@ -91,6 +92,10 @@ func (r receiver) acceptReplyLocked(now time.Duration, c *call, reply *wire.Repl
 		if r.health.hasBacklog.Load() != reply.HasBacklog { // An atomic store costs more than a load.
 			r.health.hasBacklog.Store(reply.HasBacklog)
 		}
+	}
+	if c.kind == wire.KindTicket && c.queuedAt < now {
+		r.health.recordTicketRoundTrip(now - c.queuedAt)
+		r.health.ticketLoss.recordReply(c.ticketNumber, c.isRepeated)
 	}
 	if c.window <= 0 {
 		r.setStateLocked(c, callFree)

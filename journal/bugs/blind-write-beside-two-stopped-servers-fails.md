@@ -9,4 +9,5 @@
 - **Cost:** None.
 - **What remains:** The slowest write of a load took over 3 s in 14 of those 18 loads, and one delete reached its deadline of 10 s with an unknown outcome. The machine was overloaded, with a load average of about 150.
   The cause of those waits has not been traced, and no test shows them.
-- **Failed attempts:** None.
+- **Failed attempts:** In the simulator, 200 callers on 20 hosts wrote one record with IDs beside two stopped servers. None of 32,000 calls took over 0.3 s, before or after the fix of [s2core-1](editors-time-out-beside-silent-servers.md).
+  That load had no reads, no deletes and no shortage of CPU time.

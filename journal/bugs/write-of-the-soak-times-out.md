@@ -5,4 +5,6 @@
 - **Cause:** Not diagnosed. It was a write of key 16, 627 s into the run. Of nine servers, s4 had a slow link for the first 7 s of the call, and s6 corrupted values for 8 s and was then killed.
   The slowest write of the hot records that succeeded took 7.8 s, so the margin is small in general. [simulator-42](writers-preempt-each-other-for-a-minute.md) may be related.
   The soak had 16 cores of its own, and the machine's other 16 were busy.
+- **Attempt:** In the simulator, twelve mixed writers on six hosts, beside an inventing liar and a member 400 ms away, had no call above 0.5 s in two runs of 15 s.
+  [s2core-5](editors-starve-beside-far-servers.md) fits the symptom if the liar made the slow member part of every write quorum. That is unconfirmed, and the soak has not run since that fix.
 - **Test:** Only the soak.

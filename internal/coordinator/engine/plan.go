@@ -119,6 +119,10 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	if !isNarrow {
 		lastReplyDelay = p.chooseHedgeDelay(r, r.countComparableMembers())
 	}
+	if request.needsWriteQuorum {
+		plan.QuorumRoundTrip = r.findQuorumRoundTrip()
+		plan.LossPercent = r.findLossPercent()
+	}
 	if isWideArea && request.needsWriteQuorum {
 		plan.HedgeDelay = lastReplyDelay + syncMargin
 		plan.WriteRoundTrip = r.findBaseRoundTrip(thresholds.WriteQuorum)
@@ -215,6 +219,31 @@ func (r *ranking) findBaseRoundTrip(memberCount int) (longest time.Duration) {
 		longest = max(longest, r.estimates[member].baseRoundTrip)
 	}
 	return longest
+}
+
+// findQuorumRoundTrip returns the qth lowest mean round trip. A member behind the first q may be silent, so its delay counts too.
+func (r *ranking) findQuorumRoundTrip() time.Duration {
+	roundTrips := make([]time.Duration, 0, inlineMemberCount)
+	for index, member := range r.order {
+		estimate := &r.estimates[member]
+		roundTrip := max(estimate.roundTrip, estimate.ticketRoundTrip)
+		if index >= r.thresholds.WriteQuorum {
+			roundTrip = max(roundTrip, estimate.delay)
+		}
+		roundTrips = append(roundTrips, roundTrip)
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[r.thresholds.WriteQuorum-1]
+}
+
+// findLossPercent returns the highest loss rate that the paths to x members reach.
+func (r *ranking) findLossPercent() int {
+	percents := make([]int32, 0, inlineMemberCount)
+	for member := range r.estimates {
+		percents = append(percents, r.estimates[member].lossPercent)
+	}
+	slices.Sort(percents)
+	return int(percents[len(percents)-r.thresholds.Exclusion])
 }
 
 // recordHedge moves the hedge delay toward the quantile at which one operation in hedgeInterval

@@ -32,7 +32,8 @@ type estimate struct {
 	// delay orders the members. It exceeds timeout for a member that is silent or excluded.
 	delay                                  time.Duration
 	roundTrip, minRoundTrip, baseRoundTrip time.Duration
-	missScore                              int32
+	ticketRoundTrip                        time.Duration
+	missScore, lossPercent                 int32
 }
 
 // ranking orders a group's members by their expected delay.
@@ -74,7 +75,9 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 	if c.isUploading {
 		r.uploading.Add(member)
 	}
-	r.estimates = append(r.estimates[:member], estimate{timeout, delay, c.RoundTrip, c.MinRoundTrip, c.BaseRoundTrip, c.missScore})
+	r.estimates = append(r.estimates[:member], estimate{
+		timeout, delay, c.RoundTrip, c.MinRoundTrip, c.BaseRoundTrip, c.TicketRoundTrip, c.missScore, c.LossPercent,
+	})
 	r.order = append(r.order[:member], uint8(member))
 	for index := member; index > 0 && delay < r.estimates[r.order[index-1]].delay; index-- {
 		r.order[index], r.order[index-1] = r.order[index-1], r.order[index]

@@ -75,8 +75,9 @@ func (c *call) addRestoredRequests(base register.ReadResult, restored []requestt
 
 // call is the state of one Write within one generation of its record.
 type call struct {
-	env     Environment
-	request Request
+	env      Environment
+	request  Request
+	calledAt time.Time
 	// id names the request in the request table. A plain write has no entry.
 	id uint64
 	// epoch is that of the call's first reply, or 0 before it.
@@ -126,7 +127,8 @@ type finalError struct {
 func newCall(env Environment, request Request) *call {
 	request.TableCapacity = cmp.Or(request.TableCapacity, requesttable.DefaultCapacity)
 	c := &call{env: env, request: request, id: request.ID, ticket: ticket{id: drawNonzero(env)}}
-	c.startUnixNano = env.Now().UnixNano()
+	c.calledAt = env.Now()
+	c.startUnixNano = c.calledAt.UnixNano()
 	if request.ID == 0 && !request.IsUnconditional {
 		c.id = drawNonzero(env)
 		if request.Tag != 0 {

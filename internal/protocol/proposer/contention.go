@@ -28,6 +28,7 @@ type contention struct {
 	attemptStartedAt                   time.Time
 	attemptDuration                    time.Duration // of the last failed attempt
 	roundTime                          time.Duration
+	lossPercent                        int
 }
 
 func (c *contention) recordBallot(ballot wire.RecordBallot) {
@@ -84,7 +85,10 @@ func (c *call) recordFailure(reported register.Contention) {
 	c.contention.recordBallot(reported.Highest)
 	c.contention.failureCount++
 	c.contention.roundTime = reported.RoundTime
+	c.contention.lossPercent = reported.LossPercent
 	c.contention.attemptDuration = c.env.Now().Sub(c.contention.attemptStartedAt)
+	// The limit removes a past delay, which the mean may still include.
+	c.ticket.quorumRoundTrip = min(reported.QuorumRoundTrip, c.contention.attemptDuration)
 	c.ticket.endRenewals()
 	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
 	c.rankByAttempt()

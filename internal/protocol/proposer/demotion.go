@@ -14,8 +14,13 @@ import (
 const (
 	// repetitionMargin is the least time by which a lost datagram delays a round.
 	repetitionMargin = 20 * time.Millisecond
-	// One expired poll in promotionInterval ends a demotion even if the link stays slow, so that no call starves.
-	promotionInterval = 8
+	// heavyLossPercent lies between the loss of 10% of the packets each way, at which a turn
+	// takes a few round trips more, and the loss at which it often outlasts its lease.
+	heavyLossPercent = 30
+	// A call that is older than maxDemotedAge keeps its position, so that it does not starve. The turns
+	// of a client with heavy loss delay the others most, so it waits longer for a batch to decide its request.
+	maxDemotedAge      = 2 * time.Second
+	maxLossyDemotedAge = 6 * time.Second
 )
 
 // demotedOrder is above the position of every version.
@@ -33,25 +38,34 @@ func (c *call) computeLossFreeTime() time.Duration {
 	return c.contention.roundTime + max(c.contention.roundTime, repetitionMargin)
 }
 
+// setDemotion takes whether the call's latest round was slow. That decides only if the client has measured no loss, as on TLS.
+// At a moderate loss rate, rounds are slow at random, and each change of the order makes the members' queues differ.
+func (c *call) setDemotion(isSlow bool) {
+	age := c.env.Now().Sub(c.calledAt).Abs() // The wall clock may step either way.
+	switch lossPercent := c.contention.lossPercent; {
+	case lossPercent >= heavyLossPercent:
+		c.ticket.isDemoted = age < maxLossyDemotedAge
+	case lossPercent > 0:
+		c.ticket.isDemoted = false
+	default:
+		c.ticket.isDemoted = isSlow && age < maxDemotedAge
+	}
+}
+
 // rankByAttempt follows a failed attempt.
 func (c *call) rankByAttempt() {
 	limit := c.computeLossFreeTime() + c.ticket.estimateTransferTime()
 	if c.ticket.state == ticketQueued {
 		limit = c.ticket.computeLease() // The members may have held the Prepare.
 	}
-	if c.contention.attemptDuration > limit+c.ticket.longestChange {
-		c.ticket.isDemoted = true
-	}
+	c.setDemotion(c.ticket.isDemoted || c.contention.attemptDuration > limit+c.ticket.longestChange)
 }
 
 // rankByPoll follows a poll whose first q answers, or all of them unless hasQuorum, have taken duration.
 func (c *call) rankByPoll(duration time.Duration, hasQuorum, hasExpired bool) {
-	switch {
-	case hasExpired && c.ticket.isDemoted && c.env.Random()%promotionInterval == 0:
-		c.ticket.isDemoted = false
-	case duration > c.computeLossFreeTime(), hasExpired && !hasQuorum:
-		c.ticket.isDemoted = true
-	case hasQuorum:
-		c.ticket.isDemoted = false
+	isSlow := duration > c.computeLossFreeTime()
+	if !hasQuorum {
+		isSlow = isSlow || hasExpired || c.ticket.isDemoted
 	}
+	c.setDemotion(isSlow)
 }

@@ -53,11 +53,13 @@ type ticket struct {
 
 	// roundTime is twice the shortest time in which b+1 members have answered a poll, or 0 before the first.
 	// Lost messages rarely inflate that, so a client with a bad link gets no long lease.
-	roundTime      time.Duration
-	longestChange  time.Duration
-	longestAttempt time.Duration
-	largestBytes   int    // of the values that the call has read or sent
-	stopRenewals   func() // nil unless they run
+	roundTime time.Duration
+	// quorumRoundTrip covers the far members that a round needs although b+1 are near.
+	quorumRoundTrip time.Duration
+	longestChange   time.Duration
+	longestAttempt  time.Duration
+	largestBytes    int    // of the values that the call has read or sent
+	stopRenewals    func() // nil unless they run
 }
 
 // estimateTransferTime is the duration of the longest attempt, as far as the size of the value explains it.
@@ -68,15 +70,17 @@ func (t *ticket) estimateTransferTime() time.Duration {
 	return min(t.longestAttempt, time.Duration(t.largestBytes)*maxTransferTimePerByte)
 }
 
+func (t *ticket) getRoundTime() time.Duration { return max(t.roundTime, 2*t.quorumRoundTrip) }
+
 // computeLease allows for renewals that wait behind the copies of a large value.
 func (t *ticket) computeLease() time.Duration {
-	return min(max(minLease, leaseRoundCount*t.roundTime)+2*t.estimateTransferTime(), wire.MaxLease)
+	return min(max(minLease, leaseRoundCount*t.getRoundTime())+2*t.estimateTransferTime(), wire.MaxLease)
 }
 
 // computeMinTurn covers the time from a near member's promise to its Store, which follows the q-th reply.
 // A lossy link inflates quorumTime, so the lease limits its effect.
 func (t *ticket) computeMinTurn(quorumTime time.Duration) time.Duration {
-	return max(minTurn, t.roundTime*3/2, min(quorumTime*3/2, t.computeLease())) + t.estimateTransferTime()
+	return max(minTurn, t.getRoundTime()*3/2, min(quorumTime*3/2, t.computeLease())) + t.estimateTransferTime()
 }
 
 func (t *ticket) recordPollDuration(duration time.Duration) {

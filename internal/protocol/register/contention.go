@@ -32,6 +32,9 @@ type Contention struct {
 	Highest wire.RecordBallot
 	// RoundTime is the time within which a write quorum is expected to answer. It is the unit of a backoff.
 	RoundTime time.Duration
+	// These are the fields of the Plan.
+	QuorumRoundTrip time.Duration
+	LossPercent     int
 }
 
 func (o *operation) recordPromise(member int, promise wire.RecordBallot) {
@@ -44,6 +47,8 @@ func (o *operation) recordPromise(member int, promise wire.RecordBallot) {
 func (o *operation) computeContention(own wire.RecordBallot) Contention {
 	contention := ComputeContention(o.promises, own, o.thresholds)
 	contention.RoundTime = o.group.Plan.HedgeDelay
+	contention.QuorumRoundTrip = o.group.Plan.QuorumRoundTrip
+	contention.LossPercent = o.group.Plan.LossPercent
 	return contention
 }
 

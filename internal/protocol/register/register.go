@@ -94,6 +94,10 @@ type Plan struct {
 	// are expected after FollowUpDelay, and the read sends no write-back before then.
 	Windows       []time.Duration
 	FollowUpDelay time.Duration
+	// QuorumRoundTrip, in a write's plan, is the qth lowest mean round trip. Lost messages do not raise it.
+	QuorumRoundTrip time.Duration
+	// LossPercent, in a write's plan, is the share of the client's round trips that lose a datagram, or 0 if that is unknown.
+	LossPercent int
 	// WriteRoundTrip is the time in which a write quorum answers, or 0 if that is too short to pace a burst of writes.
 	WriteRoundTrip time.Duration
 	// StoreOffsets, unless nil, has the time by which a Store to each member would arrive before that to the q-th.

@@ -38,6 +38,7 @@ type message struct {
 	isBehindValues  bool // the client's link may have had a queue at the first transmission
 	isWaiting       bool // neither answered nor expired
 	needsConnection bool // says the server, which has refused to answer in datagrams
+	hasTable        bool // the request or its reply may be large because of a request table alone
 	hasCommit       bool // follows the Store in payload
 
 	sizeLimit          int // of the request and of the replies
@@ -90,6 +91,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline
 	m.replyBytes, m.window, m.isWaiting = request.GetReplyLimit(), request.Window, true
 	m.sizeLimit = m.getSizeLimit(now)
+	m.hasTable = (len(request.Table) > 0 || request.TableChoice == wire.TableAny) && len(request.Value) <= smallMessageBytes
 	m.transmitLocked(now)
 	if request.Kind.IsRecordRequest() {
 		r.client.stats.DatagramRequestCount++

@@ -20,6 +20,9 @@ const (
 	// smallMessageBytes are lost for more than b servers within largeLossInterval, such messages use TLS for limitTime.
 	smallMessageBytes = 5 << 10
 	largeLossInterval = time.Second
+	// A hot record's table has about 15 fragments, so at 3% loss a third of its messages lose one. A repetition fills that
+	// gap sooner than TCP does, while all writers wait. So only the loss of minTableTransmissionCount transmissions counts.
+	minTableTransmissionCount = 6
 	// Small messages that are lost for more than b servers within smallLossInterval show congestion instead of a short
 	// queue. The limit then lasts only for congestedLimitTime, so that its handshakes do not outlast their cause.
 	smallLossInterval  = 10 * time.Second
@@ -144,6 +147,9 @@ func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLi
 	}
 	if m.getSize() <= smallMessageBytes {
 		m.recordSmallLossLocked(now)
+		return false
+	}
+	if m.hasTable && m.transmissionCount < minTableTransmissionCount {
 		return false
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {

@@ -111,7 +111,9 @@ func (r *route) isWindowFullLocked(isLimited bool) bool {
 	}
 	requestCount, byteCount := 0, 0
 	for _, m := range r.messages {
-		if m.isWaiting {
+		// Nobody repeats a lost renewal or release, so those of one hot record would fill the window until they expire.
+		isLostTicket := m.kind == wire.KindTicket && m.sentAt[0] < r.lastAnsweredSentAt
+		if m.isWaiting && !isLostTicket {
 			requestCount++
 			byteCount += len(m.payload)
 		}
