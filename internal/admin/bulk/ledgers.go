@@ -37,6 +37,8 @@ type ErasedState struct {
 	BoundPatients map[string][]erasurelist.SourcePatient
 	// FormerLists has, by key, those of Patients that have left the chart of a list which their source has written.
 	FormerLists map[string][]erasurelist.SourcePatient
+	// ConflictedLists is the part of FormerLists in which an open conflict is about a resource of the patient.
+	ConflictedLists map[string][]erasurelist.SourcePatient
 }
 
 // Restore describes one restore to Ledgers.

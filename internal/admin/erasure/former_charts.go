@@ -76,8 +76,12 @@ func (e *Eraser) checkKeptEntries(ctx context.Context, state bulk.ErasedState, s
 		return err
 	}
 	maps.DeleteFunc(found.departures, func(_ string, departure erasurelist.Departure) bool { return !departure.KeepsEntries })
-	return e.visitRecords(ctx, slices.Sorted(maps.Keys(found.departures)), func(_ context.Context, key string, current records.Record) error {
-		if current.IsIncomplete() && hasEntryOfSources(current.Value, found.departures[key].Patients) {
+	// Release 0.6.0 has recorded no departure and has marked no such list, so only the ledger shows the entry.
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(found.departures)), maps.Keys(state.ConflictedLists))
+	slices.Sort(keys)
+	return e.visitRecords(ctx, slices.Compact(keys), func(_ context.Context, key string, current records.Record) error {
+		keepsEntry := current.IsIncomplete() && hasEntryOfSources(current.Value, found.departures[key].Patients)
+		if keepsEntry || (len(state.ConflictedLists[key]) > 0 && chart.HasEntries(current.Value)) {
 			return errors.New("the patient has left this list, which may still have an edited entry; " +
 				`resolve its conflicts (see "maskstore import conflicts"), and run the command again`)
 		}

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
@@ -30,7 +31,7 @@ type chartEraser struct {
 	stateKeys map[string]bool
 	leavers   map[string]map[fhir.SourcePatient]bool // by source, the patients that have left an erased chart
 	// See bulk.ErasedState for the following.
-	boundPatients, formerLists map[string][]erasurelist.SourcePatient
+	boundPatients, formerLists, conflictedLists map[string][]erasurelist.SourcePatient
 }
 
 // sourceEraser is the part of a chartEraser for one source.
@@ -52,6 +53,7 @@ func (c *Cluster) EraseCharts(
 		store: &bulk.StateStore{Cluster: c.Cluster, Options: options}, erasures: erasures,
 		listKeys: map[string]bool{}, stateKeys: map[string]bool{},
 		boundPatients: map[string][]erasurelist.SourcePatient{}, formerLists: map[string][]erasurelist.SourcePatient{},
+		conflictedLists: map[string][]erasurelist.SourcePatient{},
 	}
 	registered, err := readSources(ctx, e.store, "")
 	if err = cmp.Or(err, e.findLeavers(ctx)); err != nil {
@@ -71,7 +73,7 @@ func (c *Cluster) EraseCharts(
 	if err == nil {
 		state := bulk.ErasedState{
 			ListKeys: slices.Sorted(maps.Keys(e.listKeys)), StateKeys: slices.Sorted(maps.Keys(e.stateKeys)),
-			BoundPatients: e.boundPatients, FormerLists: e.formerLists,
+			BoundPatients: e.boundPatients, FormerLists: e.formerLists, ConflictedLists: e.conflictedLists,
 		}
 		for _, s := range sources {
 			for patient := range s.formerCharts {
@@ -244,9 +246,17 @@ func (s *sourceEraser) findFormerLists(ctx context.Context) error {
 		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.name, shard))
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		for key := range stored.Ledgers {
-			if patients := leavers[chart.ParsePatientID(key)]; len(patients) > 0 {
-				s.formerLists[key] = append(s.formerLists[key], patients...)
+		for key, ledger := range stored.Ledgers {
+			for _, patient := range leavers[chart.ParsePatientID(key)] {
+				s.formerLists[key] = append(s.formerLists[key], patient)
+				isAboutPatient := func(conflict merge.Conflict) bool {
+					name := fhir.Name(conflict.Resource)
+					row, hasRow := ledger.Rows[name]
+					return hasRow && !name.IsMedication() && row.MayBelongTo(fhir.SourcePatient(patient.IDHash), key)
+				}
+				if slices.ContainsFunc(ledger.Conflicts, isAboutPatient) {
+					s.conflictedLists[key] = append(s.conflictedLists[key], patient)
+				}
 			}
 		}
 		return encodedBytes, err
