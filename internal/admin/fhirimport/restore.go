@@ -104,6 +104,7 @@ type ledgerGuard struct {
 	hasSurvivor    atomic.Bool // among the records of comparePersons
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
+	returnedCharts     sync.Map         // see newReturnedChartsTask
 	contradictedCharts sync.Map         // has those of foreignCharts that provably have another person
 	savedReassignments map[string]int64 // the backup's identity.Chart.ReassignedAt by chart ID, unless it is 0
 

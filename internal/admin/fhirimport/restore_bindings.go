@@ -115,7 +115,8 @@ func (s *ledgerGuard) IsReassigned(ctx context.Context, key string, isOutdated b
 		stored, _, _ := bulk.DecodeState[chartShard](record.Plaintext) // a damaged shard must not stop its own repair
 		cache.isReassigned = map[string]bool{}
 		for id, chart := range stored.Charts {
-			if chart.ReassignedAt > s.savedReassignments[id] {
+			returnedAt, _ := s.returnedCharts.Load(id)
+			if chart.ReassignedAt > s.savedReassignments[id] && returnedAt != chart.ReassignedAt {
 				cache.isReassigned[id] = true
 			}
 		}

@@ -77,6 +77,11 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			if isShard {
 				s.addSavedCharts(record.Plaintext, hasOverlap)
 			}
+			if isShard && s.IsOwnBackup && !hasOverlap {
+				if err := submit(s.newReturnedChartsTask(record.Plaintext)); err != nil {
+					return err
+				}
+			}
 			s.addSavedMembers(record.Plaintext)
 			if len(s.ErasedPatients) > 0 && isLedgerShardKey(record.Key) {
 				s.addErasedLists(record)
@@ -119,6 +124,22 @@ func (s *ledgerGuard) addSavedCharts(saved envelope.Plaintext, hasOverlap bool) 
 			s.foreignCharts.Store(chartID, true)
 		}
 	}
+}
+
+// newReturnedChartsTask takes a chart shard of a backup that has overlapped no import. The task stores in
+// s.returnedCharts, by chart ID, the ReassignedAt of each reassigned chart that has the backup's patients again.
+func (s *ledgerGuard) newReturnedChartsTask(saved envelope.Plaintext) bulk.Task {
+	savedShard, _, _ := bulk.DecodeState[chartShard](saved) // a damaged shard names nobody
+	return bulk.Task{ValueBytes: len(saved.Value), Run: func(ctx context.Context) error {
+		record, _, err := readStateRecord(ctx, s.store, saved.Key)
+		currentShard, _, _ := bulk.DecodeState[chartShard](record.Plaintext)
+		for chartID, current := range currentShard.Charts {
+			if earlier := savedShard.Charts[chartID]; current.ReassignedAt > earlier.ReassignedAt && current.HasSamePatients(earlier) {
+				s.returnedCharts.Store(chartID, current.ReassignedAt)
+			}
+		}
+		return err
+	}}
 }
 
 func (s *ledgerGuard) addContradictedChart(chartID string) {

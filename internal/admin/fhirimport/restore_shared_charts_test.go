@@ -75,3 +75,20 @@ func TestRemovalOfErasedEntriesCoversUnmarkedEntriesAndMedications(t *testing.T)
 		t.Error("ok = true, expected false for a Patient that may be the erased one with a mapped ID")
 	}
 }
+
+// s2chart-9
+func TestRestoreReturnsTheListsOfAChartWhoseReassignmentWasUndone(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	c.addClientAllergy(0, "peanut")
+	saved := c.beginBackup().Finish()
+	requireNoError(t, c.reassignUnderLock())
+	for _, runID := range []string{"north-3", "north-2"} {
+		_, err := c.Undo(t.Context(), runID, "", ImportOptions{ReviewedChartIDs: []string{"0"}})
+		requireNoError(t, err)
+	}
+	c.checkCodes(patientKey, "A")
+	c.loseRecords(formatKey(0))
+	c.restoreBackups(backup.RestoreOptions{}, saved)
+	c.CheckLists("latex peanut")
+}
