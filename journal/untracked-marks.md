@@ -8,6 +8,7 @@
 - Otherwise only a merge can have set it. Every command renews the marks of open merges, so the import clears it unless one is open.
 
 While the ledger is restored and the operator has not confirmed it, nothing is examined, because the repeated imports may yet reopen a merge.
+Until then only a complete export of its type clears a tracked mark, because a surviving binding may have closed a gap that the restored list still has.
 
 | Option | Why not |
 |---|---|
@@ -17,4 +18,4 @@ While the ledger is restored and the operator has not confirmed it, nothing is e
 
 **Cost.** That import reads one list for each patient and type: the source's types, and the three that the FHIR API writes. The time was not measured. A list can need a complete export although it lacks nothing.
 
-**Limit.** A merge's mark on a list of any other type is not found.
+**Limit.** A merge's mark on a list of any other type is not found. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.

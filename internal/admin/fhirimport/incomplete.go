@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -103,7 +104,13 @@ type keyLister func(patient fhir.SourcePatient, binding identity.Binding) []stri
 
 // listIncompleteKeys is the keyLister of the marks that remain after the merge.
 func (s *bindingStage) listIncompleteKeys(patient fhir.SourcePatient, binding identity.Binding) []string {
-	return mergeKeys(binding.ListIncompleteKeys(), s.split.incompleteKeys[patient])
+	keys := mergeKeys(binding.ListIncompleteKeys(), s.split.incompleteKeys[patient])
+	if !s.awaitsRepeatedImports() {
+		return keys
+	}
+	// The binding may be newer than a restored list, which then lacks the export that has closed its gap.
+	isSupplied := func(key string) bool { return slices.Contains(s.coverage.CompleteTypes, path.Base(key)) }
+	return mergeKeys(keys, slices.DeleteFunc(slices.Clone(binding.MarkedKeys), isSupplied))
 }
 
 // mergeKeys returns the sorted union of first and second.

@@ -19,8 +19,7 @@ import (
 // trackRestoredMarks adds each such mark to its binding. The mark's cause is lost, so it becomes a gap, unless the source
 // has never exported the list's type. Then only a merge can have set it, and updateGapMarks clears it unless one is open.
 func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
-	awaitsImports := s.state.hasRestoredLedger() && !s.source.ConfirmsLedger
-	if !s.hasRestoredLists || awaitsImports || s.options.IsDryRun {
+	if !s.hasRestoredLists || s.awaitsRepeatedImports() || s.options.IsDryRun {
 		return nil
 	}
 	exportedTypes := s.listExportedTypes()
@@ -58,6 +57,11 @@ func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
 			return nil
 		})
 	})
+}
+
+// awaitsRepeatedImports reports whether the ledger is restored, and no operator has confirmed it up to this command.
+func (r *importRun) awaitsRepeatedImports() bool {
+	return r.state.hasRestoredLedger() && !r.source.ConfirmsLedger
 }
 
 // listExportedTypes returns the types of the lists that the source's exports have had or covered, without Patient.

@@ -112,3 +112,23 @@ func TestMarksOfAResolvedMergeEndAfterLostDisks(t *testing.T) {
 		})
 	}
 }
+
+// s2chart-restored-gap
+func TestRestoredMarkOfAClosedGapLastsUntilItsExportIsRepeated(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	patient, egg := formatPatient(0, "A", 1940), formatAllergy("b", 0, "egg")
+	requireNoError(t, c.unbindUnderLock())
+	c.checkError(c.newImport("north", patient, egg), nil)
+	saved := c.beginBackup().Finish()
+	complete := c.newImport("north", patient, egg, formatAllergy("a", 0, "latex")).markComplete()
+	c.checkConflicts(complete)
+	c.loseRecords(formatKey(0), formatNorthShardKey(), formatSourceKey("north"))
+	c.restoreUnlessOtherPerson(saved)
+	c.checkError(c.newImport("north"), nil)
+	c.checkIncompleteMark(formatKey(0), true)
+	c.checkError(complete, nil)
+	c.keepConflicts(merge.ReasonRestored)
+	c.checkIncompleteMark(formatKey(0), false)
+	c.CheckLists("egg latex")
+}
