@@ -1,6 +1,6 @@
 # `revert` gave a moved patient's diagnosis to the chart's next patient
 
-- **ID:** s2ops-17. **Status:** fixed.
+- **ID:** s2ops-17. **Status:** fixed for `revert`, and open for history and erasure.
 - **Found by:** a model-run tester of the operator's tools.
 - **Symptom:** A clinician's `Condition`, which a stolen workstation had removed before the move, returned beside another person.
 - **Cause:** A departure covered only the lists of the source's ledger.
