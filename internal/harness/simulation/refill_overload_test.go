@@ -1,0 +1,68 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// overload is what other load does to each request of a repair agent.
+type overload struct {
+	maxQueueingDelay time.Duration
+	refusalRate      float64
+}
+
+// checkRefillAtLongRoundTrips requires that an agent at round trips of 150 to 900 ms refills 2,940 records in a minute.
+func checkRefillAtLongRoundTrips(t *testing.T, lie byzantine.Behavior, load overload) {
+	const groupSize, maxRoundTrip = 6, 900 * time.Millisecond
+	s := newScriptWithTopology(t, topology{faults: 1, groupSize: groupSize, serverCount: groupSize, partitionCount: 1})
+	for range 3000 / recordsPerPartition {
+		s.fillPartition(0, recordsPerPartition)
+	}
+	for _, server := range s.servers[:groupSize] {
+		s.require(server.replica.Sync(s.now) == nil, "the storage of %s has failed", server.ID)
+	}
+	if lie != byzantine.Honest {
+		s.liars = s.servers[:1]
+		s.startLying(useBehavior, useBehavior)
+		s.adversary.behaviors = []byzantine.Behavior{lie}
+	}
+	agentHost := s.startDefaultAgent()
+	s.addRule(dropMessage, func(m message) bool {
+		if m.host != agentHost || m.reply != nil {
+			return false
+		}
+		delay := maxRoundTrip * time.Duration(m.server.index+1) / groupSize
+		if load.maxQueueingDelay > 0 {
+			delay += s.drawUniformDuration(load.maxQueueingDelay)
+		}
+		s.schedule(delay, func() {
+			if s.drawBool(load.refusalRate) {
+				m.finish(&wire.Reply{Kind: m.request.Kind, ID: m.request.ID, Status: wire.StatusOverloaded}, nil)
+			} else {
+				s.scheduleDelivery(m)
+			}
+		})
+		return true
+	})
+	s.runFor(10 * time.Second)
+	target, startedAt := s.servers[groupSize-1], s.now
+	wipeDisks(target)
+	s.requireActivation(10*time.Minute, target)
+	checkAtMost(t, "the refill's time in seconds", (s.now - startedAt).Seconds(), 60)
+}
+
+func TestRefillAtLongRoundTripsTakesAMinuteAtMost(t *testing.T) {
+	t.Parallel()
+	checkRefillAtLongRoundTrips(t, byzantine.Honest, overload{})
+}
+
+func TestRefillAtLongRoundTripsTakesAMinuteAtMostDespiteOverloadAndALiar(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "slow-refill", "the refill's time in seconds is .* expected at most", func(t *testing.T) {
+		checkRefillAtLongRoundTrips(t, byzantine.Forge, overload{maxQueueingDelay: 200 * time.Millisecond, refusalRate: 0.01})
+	})
+}
