@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/jsonpatch"
@@ -151,16 +152,9 @@ func (w *write) ApplyPatches(
 	if err != nil {
 		return nil, nil, err
 	}
-	document, startedAt, isChanged := NewDocument(current, w.MemoryLimit), time.Now(), false
-	for _, patch := range patches {
-		refusal := document.applyEncodedPatch(patch)
-		outcomes = append(outcomes, convertToOutcome(refusal))
-		isChanged = isChanged || refusal == 0
-		if len(outcomes) >= minCount && time.Since(startedAt) > maxBatchDuration {
-			break
-		}
-	}
-	if !isChanged {
+	document := NewDocument(current, w.MemoryLimit)
+	outcomes = applyBatch(document.applyEncodedPatch, patches, minCount)
+	if !slices.Contains(outcomes, requesttable.Applied) {
 		return nil, outcomes, nil
 	}
 	next, err := document.GetPlaintext()
@@ -169,4 +163,16 @@ func (w *write) ApplyPatches(
 	}
 	stored, err = w.sealValue(slot, base.Version, next, document.authors...)
 	return stored, outcomes, err
+}
+
+// applyBatch calls apply for the first minCount patches, and for further ones until maxBatchDuration has passed.
+func applyBatch(apply func([]byte) jsonpatch.Refusal, patches [][]byte, minCount int) (outcomes []requesttable.Outcome) {
+	startedAt := time.Now()
+	for _, patch := range patches {
+		outcomes = append(outcomes, convertToOutcome(apply(patch)))
+		if len(outcomes) >= minCount && time.Since(startedAt) > maxBatchDuration {
+			break
+		}
+	}
+	return outcomes
 }

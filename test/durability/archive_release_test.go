@@ -80,11 +80,21 @@ func TestReleasedChartsKeepTheirIDsAndLedgers(t *testing.T) {
 }
 
 func TestReleasedListOfErasuresOpensWhole(t *testing.T) {
-	f, _ := startSixthRelease(t)
+	f, root := startSixthRelease(t)
 	requireNoError(t, os.Remove(filepath.Join(f.Directory, "admin", "erasures.json"))) // The cluster's own list must suffice.
+	f.requireReleasedErasures()
+	f.requireOutput("", "restore", filepath.Join(root, "records.backup"))
+	f.requireReleasedErasures()
+	for _, key := range []string{"erased", "Patient/erased/note"} {
+		f.requireRefusal("not found", "get", key)
+	}
+}
+
+func (f *fixture) requireReleasedErasures() {
+	f.t.Helper()
 	// The exit code depends on whether the archive has confirmed the list yet.
 	output, _ := f.newCommand("erase", "status").CombinedOutput()
 	if !regexp.MustCompile(`patient +"erased".*\n *key +"erased"`).Match(output) {
-		t.Errorf("erase status printed %q, expected the erased patient and key", output)
+		f.t.Errorf("erase status printed %q, expected the erased patient and key", output)
 	}
 }

@@ -1,7 +1,9 @@
 package durability
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -71,6 +73,37 @@ func testRecordsAreEditedInBallots(t *testing.T, r release) {
 	f.requireReleasedRecords(f.ClientConfigPath())
 }
 
+// One server misses the activation, and a second one is killed before the first has served with ballots.
+func TestUpgradeFinishesWhileServersAreKilled(t *testing.T) {
+	f, _ := unpackRelease(t, fourthRelease)
+	requireNoError(t, f.Start(f.ctx))
+	f.waitForStatus()
+	requireNoError(t, errors.Join(f.Servers[0].Kill(), f.Servers[0].Start()))
+	f.waitForStatus()
+	requireNoError(t, f.Servers[1].Kill())
+	f.finishUpgrade()
+	client := f.openClient(f.ClientConfigPath())
+	defer client.Close()
+	editRecords := func(suffix string) {
+		for _, key := range []string{"gateway", "conditional-requests"} {
+			record, err := client.Get(f.ctx, key)
+			if err != nil || !bytes.Equal(record.Value, f.expected[key]) {
+				t.Fatalf("Get(%q) returned %q and %v, expected %q", key, record.Value, err, f.expected[key])
+			}
+			f.expected[key] = append(record.Value, suffix...)
+			_, err = client.PutIf(f.ctx, key, record.Version, f.expected[key])
+			requireNoError(t, err)
+		}
+	}
+	editRecords(" without s2")
+
+	requireNoError(t, errors.Join(f.Servers[2].Kill(), f.Servers[2].Start(), f.Servers[1].Start()))
+	f.waitForStatus()
+	requireNoError(t, f.Servers[3].Kill())
+	editRecords(" without s4")
+	f.requireReleasedRecords(f.ClientConfigPath())
+}
+
 func TestProgramsWithoutBallotsAreRefusedAfterTheUpgrade(t *testing.T) {
 	previousBinary := fourthRelease.buildBinary(t)
 	f, root := unpackRelease(t, fourthRelease)
@@ -88,17 +121,24 @@ func TestProgramsWithoutBallotsAreRefusedAfterTheUpgrade(t *testing.T) {
 	requireNoError(t, server.Stop())
 	manifestPath := filepath.Join(server.DataDirectory, "MANIFEST")
 	manifest := readFile(t, manifestPath)
+	const handshakeError = "upgrade the end that runs the older release"
 	for _, test := range []struct {
 		arguments     []string
 		expectedError string
 	}{
-		{append([]string{"get", "gateway"}, workstation...), "unavailable"},
-		{append([]string{"put", "gateway"}, workstation...), "unavailable"},
+		{append([]string{"get", "gateway"}, workstation...), handshakeError},
+		{append([]string{"put", "gateway"}, workstation...), handshakeError},
 		{[]string{"server", "--config", server.ConfigPath}, "metadata format version is 3"},
 	} {
-		if output, err := runPrevious(test.arguments...); err == nil || !strings.Contains(output, test.expectedError) {
-			t.Errorf("%s of release 0.4.0 returned %v and %q, expected %q", test.arguments[0], err, output, test.expectedError)
-		}
+		// Every run must fail. On a busy machine, one can time out before any handshake has ended.
+		f.waitUntil(fmt.Sprintf("%s of release 0.4.0 prints %q", test.arguments[0], test.expectedError), func() bool {
+			output, err := runPrevious(test.arguments...)
+			hasExpectedError := strings.Contains(output, test.expectedError)
+			if err == nil || (!hasExpectedError && !strings.Contains(output, "unavailable")) {
+				t.Fatalf("%s of release 0.4.0 returned %v and %q, expected %q", test.arguments[0], err, output, test.expectedError)
+			}
+			return hasExpectedError
+		})
 	}
 	if current, err := os.ReadFile(manifestPath); err != nil || string(current) != string(manifest) {
 		t.Errorf("a server of release 0.4.0 has changed the manifest, or reading it failed with %v", err)
@@ -129,10 +169,10 @@ func TestReleasedRequestIsNotRepeatedInBallots(t *testing.T) {
 	f.requireExpectedValues(f.ClientConfigPath())
 }
 
-// waitForStatus waits until "maskstore status" with the given flags exits with 0.
-func (f *fixture) waitForStatus(flags ...string) {
+// waitForStatus waits until "maskstore status" exits with 0.
+func (f *fixture) waitForStatus() {
 	f.t.Helper()
-	f.waitForStatusOf(clustertest.BuildBinary(f.t, "maskstore"), flags...)
+	f.waitForStatusOf(clustertest.BuildBinary(f.t, "maskstore"))
 }
 
 func (f *fixture) waitForStatusOf(binaryPath string, flags ...string) {

@@ -130,6 +130,9 @@ func TestRollingUpgradeIsLinearizable(t *testing.T) {
 
 	l.upgradeDaemons(currentBinary, fifthBinary)
 	l.startCurrentEditors()
+	// The restarted server must count toward the write quorums while the next one is down.
+	requireNoError(t, errors.Join(f.Servers[2].Kill(), f.Servers[2].Start()))
+	f.waitForStatus()
 	requireNoError(t, f.Servers[0].Kill())
 	f.requireRefusal("wait 2", "cluster", "delete-registers")
 	f.runCommand("cluster", "delete-registers", "--min-age", "0")

@@ -109,6 +109,17 @@ func TestErasureDestroysAnEditedEntryInTheFormerChart(t *testing.T) {
 	}
 }
 
+// s1erase-6: a client has removed the entry before the erasure, so only the history has it.
+func TestErasureDestroysAnEditedEntryThatHasLeftTheFormerChart(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	kept := c.unbindEditedCondition(f)
+	c.importCondition("first", "9")
+	c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
+	if value := c.cli.run(nil, "get", "--allow-incomplete", "--version", kept.String(), misfiledListKey).stdout; value != "" {
+		t.Errorf("the administrator has read %q, expected no value", value)
+	}
+}
+
 // s1erase-7
 func TestErasureKeepsTheNewHistoryOfAnotherPendingKey(t *testing.T) {
 	c, f := startArchivedCluster(t)
