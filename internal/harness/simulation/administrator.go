@@ -240,15 +240,6 @@ func (r *run) scheduleLostGroup() {
 	})
 }
 
-// noteLiarsDispute lets the administrator settle a record that recover has left undecided because of a liar.
-func (r *run) noteLiarsDispute(reported recovery.RecoveredRecord) error {
-	isByzantine := func(id string) bool { return r.serversByID[id].isByzantine }
-	if reported.Verdict == recovery.VerdictUndecided && slices.ContainsFunc(reported.DisputerIDs, isByzantine) {
-		r.disputedIDs = append(r.disputedIDs, reported.Record)
-	}
-	return nil
-}
-
 // runNeedlessCommand runs settle or recover in the middle of other faults, without options. Neither may
 // lose a write then, because a correct server still holds each.
 func (r *run) runNeedlessCommand() {
@@ -263,9 +254,7 @@ func (r *run) runNeedlessCommand() {
 		c = r.startSettle(r.drawCandidate, id)
 	} else {
 		c = r.startCommand(func(admin *host) error {
-			options := newRecoverOptions(r.agentOptions.PageSize)
-			options.ReportRecord = r.noteLiarsDispute
-			_, err := admin.runRecover(options)
+			_, err := admin.runRecover(newRecoverOptions(r.agentOptions.PageSize))
 			return err
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/proposer"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -29,6 +30,7 @@ type ballotHistory struct {
 	// successorETags has, for each base, the truncated ETags of the Stores in exclusive ballots, which continue its table.
 	successorETags map[wire.Version][]wire.Version
 	hasHorizon     bool // in some table
+	highestHorizon wire.Position
 	announcements  [][]byte
 	refusedBatches []*batch // in which no patch applied, so that they kept the ETag
 
@@ -80,9 +82,18 @@ func (s *simulation) getBallotHistory(r *record, epoch uint64) *ballotHistory {
 	return history
 }
 
-// mayLackEntries reports whether an eviction or a new generation can have removed an entry from the record's table.
-func (s *simulation) mayLackEntries(r *record) bool {
-	return r.ballots.hasHorizon || s.getGeneration(r) != 0
+// mayLackEntry reports whether the table of r can have lost the entry of request, whose call has seen no version
+// below lowestSeen. That takes a horizon above the lowest position of such an entry, or a new generation and a caller's ID.
+func (s *simulation) mayLackEntry(r *record, request proposer.Request, lowestSeen wire.Position) bool {
+	if request.ID != 0 && s.getGeneration(r) != 0 {
+		return true
+	}
+	anchor := lowestSeen
+	expectsOneETag := request.ExpectsNoRecord || !request.Expected.IsZero()
+	if request.ID != 0 && expectsOneETag && request.Expected.Position().Less(anchor) {
+		anchor = request.Expected.Position()
+	}
+	return anchor.Less(r.ballots.highestHorizon)
 }
 
 func (r *record) hasTakenEffect(etag wire.Version) bool {
@@ -133,6 +144,9 @@ func (s *simulation) addTable(r *record, encoded []byte) {
 	}
 	r.ballots.tables[wire.ComputeTableDigest(encoded)] = bytes.Clone(encoded)
 	r.ballots.hasHorizon = r.ballots.hasHorizon || table.Horizon != wire.Position{}
+	if r.ballots.highestHorizon.Less(table.Horizon) {
+		r.ballots.highestHorizon = table.Horizon
+	}
 }
 
 func (r *record) decodeTable(version wire.Version) requesttable.Table {
@@ -277,7 +291,7 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 		if slices.ContainsFunc(table.Entries, func(kept requesttable.Entry) bool { return isSameEntry(kept, entry) }) {
 			return false
 		}
-		if entry.IsAnchored && s.isFinishedRequest(entry.ID) {
+		if entry.IsAnchored && s.isFinishedRequest(entry.ID) && !r.isSharedID(entry.ID) {
 			return false
 		}
 		hasID := func(evicted requesttable.Entry) bool { return evicted.ID == entry.ID }

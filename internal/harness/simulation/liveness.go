@@ -224,8 +224,7 @@ func (r *run) runWithAdministrator(timeout time.Duration, intervene func() *comm
 // The checker only forbids the IDs for which the run's faults cannot explain the need.
 func (r *run) settleRecords(servers, silent serverSet) *command {
 	ids := slices.DeleteFunc(r.listReportedIDs(), func(id wire.RecordID) bool {
-		hasCause := r.countSpareSources(silent) < r.thresholds.Faults || slices.Contains(r.disputedIDs, id)
-		return !r.hasPartialState(r.getRecord(id), servers) || !hasCause
+		return !r.hasPartialState(r.getRecord(id), servers) || r.countSpareSources(silent) >= r.thresholds.Faults
 	})
 	ids = append(ids, r.adminStore.Map().Recovery.ListSuspendedRecords()...)
 	keyedIDs := r.refusedIDs

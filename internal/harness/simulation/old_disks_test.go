@@ -153,7 +153,7 @@ func TestReplacedDisksThatReturnAreOld(t *testing.T) {
 
 func TestNewDisksThatAnAgentHasNotSeenServeAreNotOld(t *testing.T) {
 	s, options := newDefaultSizeScript(t), agent.Options{Positions: positionTable{}}
-	absent, present, latest := s.startAgent(options), s.startAgent(newAgentOptions()), s.writeToAll()
+	absent, present, latest := s.startAgent(options), s.startDefaultAgent(), s.writeToAll()
 	absent.stop()
 	for _, holder := range s.holders {
 		wipeDisks(holder)

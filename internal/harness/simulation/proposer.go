@@ -31,6 +31,14 @@ type proposerCall struct {
 	currentStep *execution
 	base        wire.Version   // of the last Prepare
 	lastTicket  *ticketAnswers // only its lost requests are repeated
+	// lowestSeen is the lowest position among the record's floor at the call's start and the versions that the call has seen.
+	lowestSeen wire.Position
+}
+
+func (c *proposerCall) recordSeenPosition(position wire.Position) {
+	if position.Less(c.lowestSeen) {
+		c.lowestSeen = position
+	}
 }
 
 func newProposerCall(c *conditionalCall) *proposerCall {
@@ -71,6 +79,12 @@ func (c *proposerCall) Prepare(_ wire.RecordID, options register.PrepareOptions)
 	}
 	c.firstEpoch = cmp.Or(c.firstEpoch, e.PrepareResult.Base.Epoch)
 	c.base = e.PrepareResult.Base.Version
+	if options.IsBlind {
+		c.recordSeenPosition(e.PrepareResult.Committed)
+	}
+	if e.PrepareResult.IsPromised && e.PrepareResult.Ballot.IsExclusive() {
+		c.recordSeenPosition(c.base.Position()) // It is below the floor only after a loss.
+	}
 	if e.PrepareResult.IsBaseStable {
 		c.record.endAccess(read, e.PrepareResult.Base.Version)
 	}
@@ -182,6 +196,7 @@ func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, er
 	}
 	request.TableCapacity = c.host.sim.tableCapacity
 	request.FinishedRequests = c.host.getFinishedRequests()
+	c.lowestSeen = c.record.floor.Position()
 	result, err := proposer.Write(c, request)
 	if errors.Is(err, proposer.ErrTableFull) && c.host.sim.hasSmallTables() {
 		c.host.sim.counts[CountFullTables]++
@@ -191,7 +206,7 @@ func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, er
 	if err == nil && !result.Outcome.IsSuccess() {
 		c.record.endAccess(read, result.ETag)
 	}
-	if errors.Is(err, proposer.ErrEntryEvicted) && c.host.sim.mayLackEntries(c.record) {
+	if errors.Is(err, proposer.ErrEntryEvicted) && c.host.sim.mayLackEntry(c.record, request, c.lowestSeen) {
 		c.host.sim.counts[CountEvictedRequests]++
 		return result, fmt.Errorf("%w: %w", err, errExplained)
 	}

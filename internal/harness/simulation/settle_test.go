@@ -252,12 +252,28 @@ func (s *script) requireValue(expected wire.Version) {
 	)
 }
 
+// A server on which the choice is only pending would exclude the lower versions that it has lost.
+// 0.6 listed-48: settle installs its choice, so that must hold even if no Commit ever arrives.
 func TestSettleWaitsForACommitThatItsFetchOvertakes(t *testing.T) {
-	s := newUndecidedScript(t)
-	s.agents[0].stop()
-	delay := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindCommit}})
-	s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
-		s.schedule(100*time.Millisecond, func() { s.removeRule(delay) })
-		return chooseLowest(dispute)
-	}, s.record.id))
+	for _, isCommitLost := range []bool{false, true} {
+		s := newUndecidedScript(t)
+		s.agents[0].stop()
+		delay := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+		undecided := slices.DeleteFunc(slices.Clone(s.servers), func(member *server) bool {
+			return !member.isRunning() || !member.isUndecided(s.record)
+		})
+		s.require(len(undecided) > 0, "no server is undecided before settle, expected at least one")
+		s.requireSuccess(s.startSettle(func(dispute recovery.Dispute) []byte {
+			if !isCommitLost {
+				s.schedule(100*time.Millisecond, func() { s.removeRule(delay) })
+			}
+			return chooseLowest(dispute)
+		}, s.record.id))
+		choice := s.getLastWrite().ETag()
+		for _, member := range undecided {
+			state, _ := member.readState(s.record.id, pki.RoleAdmin)
+			s.require(!member.isUndecided(s.record) && state.committed.ETag() == choice,
+				"%s has committed %v, expected the choice %v", member.ID, state.committed, choice)
+		}
+	}
 }

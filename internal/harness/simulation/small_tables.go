@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -84,6 +86,14 @@ func (h *host) getFinishedRequests() *requesttable.FinishedRequests {
 		h.sim.finishedRequests = append(h.sim.finishedRequests, h.finishedRequests)
 	}
 	return h.finishedRequests
+}
+
+// isSharedID reports whether a copy or the holder of an announcement may look for the entry with id, whatever its client claims.
+func (r *record) isSharedID(id uint64) bool {
+	encodedID := binary.BigEndian.AppendUint64(nil, id)
+	isAnnouncementOfID := func(message []byte) bool { return bytes.HasPrefix(message[1:], encodedID) } // The ID follows the kind.
+	return slices.ContainsFunc(r.ballots.announcements, isAnnouncementOfID) ||
+		slices.ContainsFunc(r.repetitions, func(request *repetition) bool { return request.id == id })
 }
 
 // isFinishedRequest reports whether the only call that has known id has ended.

@@ -36,9 +36,8 @@ type run struct {
 	hasSteadyWriters     bool
 	hasConditionalWrites bool
 	// refusedIDs are those of the keys whose users have seen a conditional write fail since lastSettle began.
-	refusedIDs  []wire.RecordID
-	disputedIDs []wire.RecordID // that a liar has made recover leave undecided
-	lastSettle  *command
+	refusedIDs []wire.RecordID
+	lastSettle *command
 
 	change *membershipChange // nil if the run has none
 	// redirectedChangeCount changes got another target while unfinished, and so may have left a new member incomplete.

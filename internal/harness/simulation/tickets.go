@@ -51,6 +51,9 @@ func (c *proposerCall) sendTicketToMembers(request *wire.Request, sendCount int)
 			if reply != nil && c.alterReply != nil {
 				c.alterReply(request, reply)
 			}
+			if reply != nil && reply.Ticket != nil && reply.Ticket.State == wire.TicketInvited && !member.isByzantine {
+				c.recordSeenPosition(reply.Ticket.Version.Position())
+			}
 			answers.received = append(answers.received, proposer.NewTicketAnswer(index, reply))
 			answers.changed.Notify()
 		})

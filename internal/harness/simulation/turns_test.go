@@ -76,11 +76,12 @@ func TestTurnsAreFairWhateverTheClocks(t *testing.T) {
 	}
 }
 
+// The crashed writer's turn is protected for 100 ms, and the next write needs its own round trips after that.
 func TestCrashedWriterWithoutATicketDelaysOthersBriefly(t *testing.T) {
 	s := newTurnScript(t)
 	s.startCrashingUpdate(s.addClient(), s.record)
 	s.runFor(5 * time.Millisecond)
-	s.waitForResult(s.addClient().newQueuedUpdate(s.record).start(150 * time.Millisecond).progress)
+	s.waitForResult(s.addClient().newQueuedUpdate(s.record).start(120 * time.Millisecond).progress)
 }
 
 func TestCrashedWriterLosesItsTurnAfterItsLease(t *testing.T) {
