@@ -60,6 +60,8 @@ type bindingModel struct {
 	backups      []*backup.Backup
 	allergyCount int
 	counts       map[string]int
+	// reviewedChartIDs is empty until a KeepStored may have edited a list, because clients write only Patient records.
+	reviewedChartIDs []string
 }
 
 func newBindingModel(t *testing.T, random *rand.Rand, hasWrongMaps bool, counts map[string]int) *bindingModel {
@@ -179,7 +181,7 @@ var modelRefusalPattern = regexp.MustCompile(
 
 func (m *bindingModel) runImportCommand(source *bindingSource, action string, next testImport) bool {
 	next.Concurrency = 1
-	next.ReviewedChartIDs = modelChartIDs
+	next.ReviewedChartIDs = m.reviewedChartIDs
 	return m.runCommand(source, action, func() (ImportResult, error) {
 		result, conflicts, err := m.runImport(m.t.Context(), next)
 		m.t.Log(conflicts)
@@ -215,7 +217,7 @@ func (m *bindingModel) undoRecentRun(source *bindingSource) {
 	index := max(0, len(source.runIDs)-1-m.random.IntN(5)/3)
 	runID := source.runIDs[index]
 	source.forgetImports()
-	if m.runCommand(source, "undo", func() (ImportResult, error) { return m.undoRun(runID) }) {
+	if m.runCommand(source, "undo", func() (ImportResult, error) { return m.undoReviewedRun(runID, m.reviewedChartIDs) }) {
 		source.runIDs = slices.Delete(source.runIDs, index, index+1)
 	}
 }
@@ -393,6 +395,9 @@ func (m *bindingModel) runOrdinaryStep(source *bindingSource) {
 
 func (m *bindingModel) resolveOpenConflicts(source *bindingSource) {
 	resolution := []merge.Resolution{merge.KeepStored, merge.TakeSource}[m.random.IntN(2)]
+	if resolution == merge.KeepStored {
+		m.reviewedChartIDs = modelChartIDs
+	}
 	next := m.newImport(source.name).resolveConflicts(resolution, m.listOpenConflicts(source.name)...)
 	m.runImportCommand(source, "resolution", next)
 }

@@ -2,11 +2,13 @@ package fhirimport
 
 import (
 	"errors"
+	"flag"
 	"maps"
 	"math"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -20,8 +22,12 @@ const (
 	clientNote     = "allergic to penicillin"
 )
 
-// modelChartIDs has every chart of the models. Their operators declare all reviewed, so that no move is refused for that.
+// modelChartIDs has every chart of the models. If all are declared reviewed, no move is refused for a client's edit.
 var modelChartIDs = []string{"0", "1", "2", "3"}
+
+func (c *testCluster) undoReviewedRun(runID string, chartIDs []string) (ImportResult, error) {
+	return c.Undo(c.t.Context(), runID, "", ImportOptions{Options: bulk.Options{Concurrency: 1}, ReviewedChartIDs: chartIDs})
+}
 
 func isGap(conflict merge.Conflict) bool {
 	return conflict.Reason == merge.ReasonOutOfDate && conflict.Digests == ""
@@ -74,19 +80,22 @@ func (c *testCluster) dropAbsentShards() {
 
 // limitWrites makes every write after the next writeCount fail with errKilled.
 func (c *testCluster) limitWrites(writeCount int) {
+	var attemptCount atomic.Int64
 	c.Memory.InterceptWrite = func(_ string, write func() error) error {
-		writeCount--
-		if writeCount < 0 {
+		if attemptCount.Add(1) > int64(writeCount) {
 			return errKilled
 		}
 		return write()
 	}
 }
 
+// With several workers the point of a kill depends on the scheduler, so a failure may not repeat.
+var killedWorkerCount = flag.Int("killed-workers", 1, "the highest concurrency of an import that killAfterWrites kills")
+
 // killAfterWrites runs next for writeCount writes, and reports whether it needed more.
 func (c *testCluster) killAfterWrites(next testImport, writeCount int) bool {
 	c.limitWrites(writeCount)
-	next.Concurrency = 1
+	next.Concurrency = min(next.Concurrency, *killedWorkerCount)
 	_, _, err := c.runImport(c.t.Context(), next)
 	c.Memory.InterceptWrite = nil
 	return errors.Is(err, errKilled)

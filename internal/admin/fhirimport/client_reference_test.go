@@ -50,6 +50,10 @@ func TestMedicationOfAClientsEntryGetsItsNewIngredient(t *testing.T) {
 	c.checkRequests(0, "compound own penicillin")
 	c.checkConflicts(c.newImport("north", formatMedication("m", "mixture")))
 	c.checkClientsDrugs("compound", "penicillin")
+	c.checkUndo("north-4", 0)
+	c.checkClientsDrugs("compound", "penicillin")
+	c.checkUndo("north-3", 1)
+	c.checkClientsDrugs("compound", "penicillin")
 }
 
 // 0.6 fhir-16

@@ -32,6 +32,10 @@ func TestResolutionOfAMedicationReachesEveryList(t *testing.T) {
 	c.checkRequests(1, "2mg r2")
 	c.checkUndo("north-3", 2) // the second prescription is pinned to the version of its own export again
 	c.checkRequests(0, "10mg r1")
+	c.checkRequests(1, "r2")
+	if value := string(c.Memory.Records[formatListKey(1, requestType)].Value); !strings.Contains(value, `"2mg"`) || strings.Contains(value, `"10mg"`) {
+		t.Errorf("the second list is %s, expected a prescription that contains 2mg", value)
+	}
 }
 
 func TestListThatDiffersFromItsMedicationIsAConflict(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
@@ -58,6 +59,8 @@ type operatorModel struct {
 	isRenamed     map[int]bool // by patient; the source has named another person, whom nobody has confirmed
 	vacatedCharts []int        // from which a patient was unbound
 	mayHaveGaps   bool         // this step has blocked a chart
+	// editedChartIDs are the only charts that the operator declares reviewed, so a refusal for any other fails the test.
+	editedChartIDs []string
 }
 
 func formatListKey(chart int, resourceType string) string {
@@ -197,7 +200,8 @@ func (m *operatorModel) computeEntries() map[listedCode]int {
 // editList edits a resource of the source, or adds an entry whose id the source also uses.
 func (m *operatorModel) editList() {
 	name := m.drawName(allergyType, requestType, patientType)
-	key := formatListKey(m.random.IntN(operatorChartCount), path.Dir(name))
+	chart := m.random.IntN(operatorChartCount)
+	key := formatListKey(chart, path.Dir(name))
 	m.Memory.EditValue(key, false, func(value []byte) []byte {
 		entries := parseEntries(value)
 		if index := slices.IndexFunc(entries, func(entry clientEntry) bool { return entry.GetCode() == m.formatCode(name) }); index >= 0 {
@@ -209,6 +213,9 @@ func (m *operatorModel) editList() {
 			entries, m.clientEntries = append(entries, entry), append(m.clientEntries, listedCode{key, entry.GetCode()})
 		} else if len(value) == 0 {
 			return nil
+		}
+		if path.Dir(name) != patientType {
+			m.editedChartIDs = append(m.editedChartIDs, fmt.Sprint(chart))
 		}
 		return encodeEntries(entries, false)
 	})
@@ -245,7 +252,7 @@ func (m *operatorModel) runCommand(action string, command func() (ImportResult, 
 // importFiles allows the given reasons, and both-changed for an edited entry that the source has changed.
 func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []merge.Conflict {
 	next.Concurrency = 1
-	next.ReviewedChartIDs = modelChartIDs
+	next.ReviewedChartIDs = m.editedChartIDs
 	action := fmt.Sprintf("import at %s, complete %t, %d resolutions", next.ExportedAt.Format("Jan 2"), next.input.IsComplete, len(next.Resolutions))
 	conflicts := m.runCommand(action, func() (ImportResult, error) {
 		result, _, err := m.runImport(m.t.Context(), next)
@@ -320,23 +327,31 @@ func (m *operatorModel) importDay() {
 func (m *operatorModel) undoRuns(previous map[listedCode]int) {
 	var conflicts []merge.Conflict
 	for _, runID := range slices.Backward(m.runIDs) {
-		conflicts = m.runCommand("undo", func() (ImportResult, error) { return m.undoRun(runID) })
+		conflicts = m.runCommand("undo", func() (ImportResult, error) { return m.undoReviewedRun(runID, m.editedChartIDs) })
 	}
 	if m.checkEntries(previous); len(conflicts) > 0 {
 		m.t.Fatalf("the undo left the conflicts %v, expected none", conflicts)
 	}
 }
 
+// findLastReassignment returns the latest time at which any chart has changed its person.
+func (m *operatorModel) findLastReassignment() (latest int64) {
+	for _, record := range m.Memory.Records {
+		reassignedAt, _ := m.FindLastReassignment(bulk.GetPlaintext(record))
+		latest = max(latest, reassignedAt)
+	}
+	return latest
+}
+
 // restoreOverlappingBackup follows the runbook for a new cluster.
 func (m *operatorModel) restoreOverlappingBackup() {
 	isUnbound := func(chart int) bool { return !slices.Contains(slices.Collect(maps.Values(m.boundCharts)), chart) }
-	// A real export starts again if a vacated chart gets another patient meanwhile.
-	mayHaveHadPerson := func(chart int) bool { return m.hasClientPatient(chart) || slices.Contains(m.vacatedCharts, chart) }
-	if slices.ContainsFunc(m.charts, func(chart int) bool { return isUnbound(chart) && mayHaveHadPerson(chart) }) {
+	if slices.ContainsFunc(m.charts, func(chart int) bool { return isUnbound(chart) && m.hasClientPatient(chart) }) {
 		m.finishExport(m.importExport(m.createExport(true)))
 		return // the steps below expect no blocked patient
 	}
 	var imports []testImport
+	earlierReassignment := m.findLastReassignment()
 	m.backup = m.beginBackup()
 	for range 1 + m.random.IntN(2) {
 		imports = append(imports, m.createExport(m.random.IntN(3) == 0))
@@ -348,6 +363,13 @@ func (m *operatorModel) restoreOverlappingBackup() {
 				m.isUnexplained[listedCode{entry.key, name}] = true
 			}
 		}
+	}
+	if m.findLastReassignment() != earlierReassignment { // A real export starts again on the same evidence.
+		if len(m.vacatedCharts) == 0 {
+			m.t.Fatal("the ledgers record a change of person during the backup, expected none without a vacated chart")
+		}
+		m.t.Log("the backup starts again")
+		m.backup = m.beginBackup()
 	}
 	target := newNamedCluster(m.t, fmt.Sprint("cluster-", m.day))
 	target.restoreBackups(backup.RestoreOptions{}, m.backup.Finish())

@@ -110,7 +110,7 @@ func (m *operatorModel) finishExport(conflicts []merge.Conflict) {
 		if hasUnbound {
 			dryRun := next
 			dryRun.IsDryRun = true
-			dryRun.ReviewedChartIDs = modelChartIDs
+			dryRun.ReviewedChartIDs = m.editedChartIDs
 			var err error
 			_, conflicts, err = m.runImport(m.t.Context(), dryRun)
 			requireNoError(m.t, err)
@@ -154,6 +154,14 @@ func (m *operatorModel) vacateClaimedCharts() bool {
 	conflicts = slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool {
 		return !slices.ContainsFunc(vacatedCharts, func(chart int) bool { return isInChart(conflict.Key, chart) })
 	})
+	for _, conflict := range conflicts {
+		// An edited prescription stays, and its Medication has missed the exports that were blocked.
+		isKeptMedication := conflict.Reason == merge.ReasonOutOfDate && path.Dir(conflict.Resource) == "Medication" &&
+			slices.ContainsFunc(conflicts, func(other merge.Conflict) bool { return other.Key == conflict.Key && m.hasEditedEntry(other) })
+		if !m.hasEditedEntry(conflict) && !isKeptMedication && !followsRemovedPatient(conflict, conflicts) {
+			m.t.Fatalf("the unbinding left the conflict %+v, expected only conflicts of edited entries", conflict)
+		}
+	}
 	if len(conflicts) > 0 {
 		removal := m.newImport("north").resolveConflicts(merge.TakeSource, conflicts...)
 		removal.Concurrency = 1
@@ -163,6 +171,14 @@ func (m *operatorModel) vacateClaimedCharts() bool {
 		})
 	}
 	return true
+}
+
+// hasEditedEntry reports whether conflict is both-changed, and about a resource that a client has edited in its list.
+func (m *operatorModel) hasEditedEntry(conflict merge.Conflict) bool {
+	isAboutEntry := func(entry listedCode) bool {
+		return conflict.Key == entry.key && conflict.Resource == getResourceName(entry.code)
+	}
+	return getCause(conflict) == bothChanged && slices.ContainsFunc(slices.Collect(maps.Keys(m.isEdited)), isAboutEntry)
 }
 
 // importOtherPerson imports an export in which a patient has another name and birth date. That must

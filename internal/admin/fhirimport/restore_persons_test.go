@@ -32,8 +32,7 @@ func (c *testCluster) loseRecords(keys ...string) {
 func (c *testCluster) checkOnePerson() {
 	c.t.Helper()
 	content := strings.Join(slices.Concat(c.ListCodes(patientKey), c.ListCodes(formatKey(0))), " ")
-	isReadable := !c.Memory.Records[formatKey(0)].IsIncomplete()
-	if isReadable && (content == "A soy" || content == "B latex") {
+	if content == "A soy" || content == "B latex" {
 		c.t.Errorf("the chart has %q, expected one person", content)
 	}
 }

@@ -2,6 +2,7 @@ package fhirimport
 
 import (
 	"bytes"
+	"fmt"
 	"path"
 	"strings"
 	"testing"
@@ -10,9 +11,9 @@ import (
 )
 
 // resolveReference applies R4's rule for a Bundle: a relative reference takes the base of its entry's fullUrl.
+// The result keeps the reference's version.
 func resolveReference(e clientEntry, member string) string {
 	reference := e.Resource[member].(map[string]any)["reference"].(string)
-	reference, _, _ = strings.Cut(reference, "/_history/") // FHIR compares the version with meta.versionId instead.
 	if strings.Contains(reference, "://") {
 		return reference
 	}
@@ -25,14 +26,17 @@ func TestEveryFormOfMedicationReferenceResolves(t *testing.T) {
 	} {
 		c := newMemoryCluster(t)
 		request := strings.Replace(formatRequest("r", 0, "m"), "Medication/m", reference, 1)
-		next := c.newImport("north", request, formatMedication("m", "warfarin"))
+		next := c.newImport("north", request, formatMedicationVersion("warfarin", "2"))
 		if strings.HasPrefix(reference, "https://") {
 			next.input.BaseURL = "https://north.example"
 		}
 		c.checkConflicts(next)
 		entries := parseEntries(c.Memory.Records["Patient/0/MedicationRequest"].Value)
-		if actual := resolveReference(entries[0], "medicationReference"); actual != entries[1].FullURL {
-			t.Errorf("%s resolves to %s, expected %s", reference, actual, entries[1].FullURL)
+		// FHIR matches a versioned reference with both the fullUrl and meta.versionId.
+		meta, _ := entries[1].Resource["meta"].(map[string]any)
+		versionedURL := fmt.Sprint(entries[1].FullURL, "/_history/", meta["versionId"])
+		if actual := resolveReference(entries[0], "medicationReference"); actual != entries[1].FullURL && actual != versionedURL {
+			t.Errorf("%s resolves to %s, expected %s, or that without its version", reference, actual, versionedURL)
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 func (c *testCluster) undoRun(runID string) (ImportResult, error) {
-	return c.Undo(c.t.Context(), runID, "", ImportOptions{Options: bulk.Options{Concurrency: 1}, ReviewedChartIDs: modelChartIDs})
+	return c.undoReviewedRun(runID, modelChartIDs)
 }
 
 func (c *testCluster) checkUndo(runID string, expectedConflictCount int64) {
