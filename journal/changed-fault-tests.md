@@ -467,7 +467,7 @@ The model-run tester of [the final check](independent-check-0.6-final.md), which
 ## Changes since release 0.6.0
 
 A model-run second reader, which wrote none of these changes, read the removed and changed lines of the tests, the harness and `.ci/run` from cde44df9 to 54cdb2af.
-No existing scenario file changed. A verdict rests on reading unless it names a run. Nobody else has read the reader's own restorations.
+No existing scenario file changed. A verdict rests on reading unless it names a run. [A later reader](#restorations-of-listed-43-to-listed-48) has confirmed its restorations, and made most of the tests that it left weaker strict again.
 
 ### The simulator and the write protocol
 
@@ -530,6 +530,87 @@ No existing scenario file changed. A verdict rests on reading unless it names a 
 | 0.6 listed-46 | `register/write_test.go` is as strict: the maximum counter's test moved to the proposer, and `IsSuperseded` went with its test. The upgrade's tests still check the history through both steps. They are **narrower**: no server is killed around `finish-upgrade`, only a missing write quorum must refuse it, a program of 0.4.0 may fail with any "unavailable", and no rolling upgrade starts at 0.6.0. 8aafa8a8 is confirmed above. The 36 deleted files test the old protocol. Their checks of turns, fairness, slow changes and distant patches have successors, matched by name only, and every listed repair script still exists. **The limit of 250 ms on a batch has lost its test.** |
 | 0.6 listed-47 | `TestWriteWithoutAnEntryExplainsNoReadBeforeItsCall` now tests `calledAt`. **The other allowances remain** as their rows describe them. |
 | 0.6 listed-48 | slow-link-1 and slow-link-3 pass at their original limits. slow-link-2 now has a passing limit of 15 s for a read without a deadline, which takes 13.1 to 13.3 s. `TestSettleWaitsForACommitThatItsFetchOvertakes` shows only that `settle` succeeds while Commits are held for 100 ms. |
+
+## Restorations of listed-43 to listed-48
+
+A further model-run reader, which wrote none of the tests concerned, tried the strict form of each test that the sections above leave weaker. These rows replace those verdicts. Nobody else has read these restorations.
+
+### Strict again
+
+| Test or checker | Now | Evidence |
+|---|---|---|
+| Kills around `finish-upgrade` (listed-46) | In `TestUpgradeFinishesWhileServersAreKilled`, one server is killed and restarted before the command, one misses it, and two are killed after it. The rolling upgrade again restarts one server under load before it kills another. | Both pass. |
+| The error of a program of 0.4.0 (listed-46) | It must name the older release. "wrong map" can no longer occur, because the handshake fails first. | It passes. |
+| The limit of 250 ms on a batch (listed-46) | `TestBatchTakesNoPatchAfter250Milliseconds` is back, on a simulated clock. | Exactly three patches of 100 ms, as before |
+| `ErrEntryEvicted` (listed-47) | It needs a horizon above the lowest position that the call has seen or expects, or a generation and a caller's ID. Any eviction or generation had excused it. | 2,000 seeds with small tables pass, with 4,068 such errors. A first form omitted a member's stale invitation, and wrongly rejected seed 311. |
+| The `settle` after a needless `recover` (8668b7e2, listed-47) | The allowance is gone. | The seeds of CI pass. **The strict form fails in a script**, `TestLiarsDisputeNoRecordInANeedlessRecovery`, which is an expected failure of KB30. |
+| Reviewed charts in the models (listed-47) | The operator's model declares only those that a client has edited. The binding models declare none before a `KeepStored`, except in the undo of an interrupted run. | The seeds of CI pass, so no refusal there is needless. |
+| `TestSettleWaitsForACommitThatItsFetchOvertakes` (listed-48) | [It checks every undecided server's committed version](bugs/tests-of-slow-links-and-settle-checked-too-little.md). | It passes, also without any Commit. |
+| `TestNewDisksThatAnAgentHasNotSeenServeAreNotOld` | It has the script of release 0.6.0. | It passes since the fix of unpolled-refill. |
+| `restoreOverlappingBackup` | No backup is skipped for a vacated chart. The backup starts again if the ledgers record a change of person, as a real export does. That must not happen without a vacated chart. | Seed 300050 passes, and so do 0 to 199, except 64 (below). |
+| `vacateClaimedCharts` | Each conflict must be about an edited entry, that entry's Medication, or a list beside a removed Patient. | The same seeds |
+| `resolveReference` | It keeps the version, which must equal the Medication's `meta.versionId`. | It passes. |
+| The released list of erasures | It must again outlast the restore of that release's backup, and both erased keys must stay absent. | It passes. |
+
+### Different for a reason
+
+| Test or checker | Why its former form is wrong today |
+|---|---|
+| `TestCrashedWriterWithoutATicketDelaysOthersBriefly` (listed-47) | The limit fell from 150 to 120 ms. 100 ms is impossible: members protect a turn for that long, and the next write's round trips follow. It fails at 110 ms. |
+| `hasEnoughSources` needs sources of terms (listed-47) | Without them no server can get a safe floor, so `recover` is the only way forward. |
+| The refusals of `finish-upgrade` (listed-46) | This release cannot talk to a server of 0.4.0, and has no old protocol that must go on. So it requires only a write quorum, as the runbook says. |
+| The two cases of `revert` (listed-45) | They expect a conflict, which overwrites nothing. |
+
+### Still weaker
+
+| Test | What is missing |
+|---|---|
+| `killAfterWrites` (listed-47) | CI kills an import with one worker. With several, a failure would depend on the scheduler. `-killed-workers 16` gives the former test, and its eleven tests passed ten runs each with it. |
+| Import's fuzzer (listed-47) | It is a tester's script outside the repository, and still exempts blocked charts. Only the operator's model requires that they stay unchanged. |
+| slow-link-2 (listed-48) | Its original limit is an expected failure, because the bug is open. |
+| `fault-onset` and `overload-queue` (listed-43) | They are no weaker, but [miss their limits in some runs](bugs/overload-scenarios-miss-their-limits.md). |
+
+### The previous reader's restorations (49ee7627, abb6e3c3)
+
+All six are confirmed by reading: `selectRecoveredAttempts`, the removed wait of 4 s, `runAfterDryRun`, the seeds of the killed swap, `patientRequest`, and the test of `calledAt`. Each only narrows an allowance or adds a check.
+The limit of 15 s for slow-link-2 also holds for a read that never ends, because its wait of a minute then counts.
+
+## Changes from d8e55802 to 903b9791
+
+The same reader read the removed and changed lines of the tests, the harness and the scenarios, and the lines added to existing tests. No scenario file changed. A verdict rests on reading unless it names a run.
+
+### The simulator and the protocol
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `checkDescent`: times | It ignores an entry's time, which writers now shift. An unanchored entry that leaves must be among the evicted requests. | Stricter on what a repetition needs |
+| `checkDescent`: finished calls | An anchored entry may vanish if the product lists its call as finished. | **Too wide. Narrowed.** It believed the code under test. An ID that was announced, or that has copies, is no longer excused. |
+| `checkHistory` | A fourth search orders the conflicts of each condition. | As strict. It only prunes legal steps of the same specification, and no budget changed. |
+| `copyAheadAndLoseAWrite` | The lagging servers also miss the Commit. | Accepted. With it, `recover` now rightly drops nothing, and the four tests need a dropped version. `TestRecoveryLeavesARecordWithMissedWritesUndecided` has the former schedule. |
+| `TestVersionThatIsPendingOnEveryMemberIsCommitted` (3608b307) | After a failure, the sweep need only reach a write quorum, and anti-entropy the rest. | Right for a slow member, but **nothing required any longer that the sweep reaches all prompt ones. Restored** as `TestSweepAloneCommitsAVersionThatIsPendingOnEveryMember`. |
+| `TestAgentWaitsForTheTableOfAServerThatAnswers` | Read errors replace a refused request. | Accepted. It was an expected failure, and a refused connection is a silent server. **That case is part of KB9.** |
+| `TestUndoFromAnotherDirectoryDeletesTheCopies` | The copy is on a server of the map. | Accepted. The former expected failure demanded a map that would have deleted nothing. **A copy on a server outside every map is not tested.** |
+| `TestGroupWithoutAWriteQuorumDropsItsStoppedMembers` | The revoked servers are killed, and named with `--stopped`. | Accepted. It was an expected failure, and the command now needs that statement. |
+| `TestUnadmittedAgentMarksAnOldDiskButGetsNoRecords` | The agent relays endorsements of emptied servers. | As strict. A mark without any was listed-13. |
+| `TestStatusFailsWhenALaterPositionShowsThatActiveDisksAreOld` | It restarts the agent first, and requires the cause in the output. | Accepted. It was an expected failure. It does not check `status` before that restart. |
+| `TestTagExpiresAlthoughItsEntryStays` | The expiry is 14 s later. | Accepted. The lower bound, which is the promise, is the same. |
+| The seeds' workload, liars and clocks; four mutations | Failed writes, forged uptimes, new requests; two mutations quote or catch differently. | Stricter |
+| The expected failures of lossy-editors, s1core-2, s1disk-2, s1disk-3, s1access-8, listed-12, listed-13, listed-15 and a step of server clocks | They are ordinary tests, or have successors. | Stricter, with the same limits |
+
+### Import, restore and erasure
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| `checkOnePerson` | Every caller excused a list with an incomplete mark. | **Too wide. Narrowed** to the one test that needs it. The other three pass without it. |
+| `TestErasureDestroysAnEditedEntryInTheFormerChart` | An erasure now precedes the entry's removal. | **The former order was lost. Restored** as `TestErasureDestroysAnEditedEntryThatHasLeftTheFormerChart`, which passes. |
+| `TestResolutionOfAMedicationReachesEveryList`; `TestMedicationOfAClientsEntryGetsItsNewIngredient` | They expect pinned copies. | The former pairs were wrong. **The check of the second list and the two undos were dropped without need. Restored.** |
+| `TestErasureThatIsKilledAtAnyWriteCanBeRepeated` | 18 patients instead of 16 | As strict. Each point of a kill uses one, and an erasure has one more write. |
+| `TestNoSequenceOfFaultsGivesAWrongChart` | After seed 6104564, its client puts no Patient into a chart to which a killed import's write is in flight. | Accepted. No check guards a plain put. **That late write can still land beside such a Patient, and no test shows it.** |
+| `TestNoInterleavingMixesTwoPersons`; the model of drugs | Steps moved into methods, and a second mode | As strict, with the same draws |
+| The expected failures of s1fhir-1, -3, -4, -9 and -11, s1erase-4 and -5, s1chart-1 and -5, restore-2, restore-17, listed-2, listed-10 and s1client-merge | They are ordinary tests, or cover what remains. | Stricter. restore-17 now expects marked lists, because no restore of a mixed backup is complete. |
+| A chart that changed its person during the export | Its lists are marked and empty, instead of absent. | Stricter |
+| `--allow-gap`, `--complete`, manifests, namesakes and confirmations in set-ups; `--empty-type Immunization` in `test/fhir-clients` | The inputs meet new preconditions. | As strict. Each new refusal has its own test. |
+| The operator's model | Unchanged | **It is outdated beyond CI's 60 seeds.** Seed 64 gets `both-changed` for a prescription whose Medication is of unknown order. The manual says so, and the prescription has the right copy. |
 
 ## What the simulator still allows
 
