@@ -16,6 +16,6 @@ Until then only a complete export of its type clears a tracked mark, because a s
 | Examine the lists that the import visits anyway. | A merge marks lists that have no ledger. |
 | Read all 69 lists of each chart. | That is 69 reads for each patient after the restore of one key. |
 
-**Cost.** That import reads one list for each patient and type: the source's types, and the three that the FHIR API writes. The time was not measured. A list can need a complete export although it lacks nothing.
+**Cost.** That import reads one list for each patient and type: the source's types, and the three that the FHIR API writes. If one of those has the patient's mark, it reads all 69. The time was not measured. A list can need a complete export although it lacks nothing.
 
-**Limit.** A merge's mark on a list of any other type is not found. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.
+**Limit.** A merge's mark on a list of any other type is not found if none of those lists has kept its mark. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.

@@ -75,8 +75,8 @@ func (s *bindingStage) listExportedTypes() []string {
 	})
 }
 
-// findUntrackedKeys returns, by patient, the keys of the lists of types that have the patient's mark, and that the
-// binding's MarkedKeys lack. It reads the charts that the patient has had during the runs that can be undone.
+// findUntrackedKeys returns, by patient, the keys that have the patient's mark, and that the binding's MarkedKeys lack.
+// It reads the patient's charts since the oldest run that can be undone, and skips those without a mark among types.
 func (s *bindingStage) findUntrackedKeys(
 	ctx context.Context, bindings bindingMap, types []string,
 ) (map[fhir.SourcePatient][]string, error) {
@@ -87,20 +87,35 @@ func (s *bindingStage) findUntrackedKeys(
 			chartIDs = mergeKeys(chartIDs, revision.Previous.ListHeldCharts())
 		}
 		for _, chartID := range chartIDs {
-			for _, resourceType := range types {
-				key := chart.FormatKey(chartID, resourceType)
-				if slices.Contains(binding.MarkedKeys, key) {
-					continue
-				}
-				list, err := s.store.ReadIfDecryptable(ctx, key)
-				if err != nil {
-					return nil, err
-				}
-				if provenance.Decode(list.Plaintext).IsIncomplete(formatMarkOwner(s.source.Name, patient)) {
+			owner := formatMarkOwner(s.source.Name, patient)
+			keys, err := s.listMarkedKeys(ctx, owner, chartID, types)
+			if err == nil && len(keys) > 0 { // A merge may have marked any type.
+				keys, err = s.listMarkedKeys(ctx, owner, chartID, chart.ResourceTypes)
+			}
+			if err != nil {
+				return nil, err
+			}
+			for _, key := range keys {
+				if !slices.Contains(binding.MarkedKeys, key) {
 					untrackedKeys[patient] = append(untrackedKeys[patient], key)
 				}
 			}
 		}
 	}
 	return untrackedKeys, nil
+}
+
+// listMarkedKeys returns the keys of the lists of types in the chart with chartID that have the mark of owner.
+func (s *bindingStage) listMarkedKeys(ctx context.Context, owner, chartID string, types []string) (keys []string, err error) {
+	for _, resourceType := range types {
+		key := chart.FormatKey(chartID, resourceType)
+		list, err := s.store.ReadIfDecryptable(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		if provenance.Decode(list.Plaintext).IsIncomplete(owner) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
 }

@@ -132,3 +132,22 @@ func TestRestoredMarkOfAClosedGapLastsUntilItsExportIsRepeated(t *testing.T) {
 	c.checkIncompleteMark(formatKey(0), false)
 	c.CheckLists("egg latex")
 }
+
+// s2chart-14
+func TestSurvivingMarkOfAMergeEndsOnAListOfAClientsType(t *testing.T) {
+	t.Parallel()
+	c := newNamedChartOfA(t)
+	c.Memory.EditValue(formatListKey(0, "Goal"), true, func([]byte) []byte {
+		return []byte(`{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Goal","id":"g"}}]}`)
+	})
+	c.checkConflicts(c.newImport("north", formatPatient(1, "A", 1940)))
+	saved, markedKey := c.beginBackup().Finish(), formatListKey(1, "Goal")
+	c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
+	duplicateKey := formatListKey(1, patientType)
+	c.loseRecords(duplicateKey, formatShardKey("north", plan.GetShard(duplicateKey)), formatSourceKey("north"),
+		formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("1"))))
+	c.restoreUnlessOtherPerson(saved)
+	c.checkIncompleteMark(markedKey, true)
+	c.keepConflicts(merge.ReasonRestored)
+	c.checkIncompleteMark(markedKey, false)
+}
