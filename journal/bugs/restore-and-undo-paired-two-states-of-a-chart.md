@@ -1,9 +1,9 @@
 # Restore and undo paired two states of a chart in further ways
 
-- **ID:** erasure-model-2. **Status:** fixed.
+- **ID:** erasure-model-2. **Status:** fixed, except under a wrong clock.
 - **Found by:** `TestNoSequenceOfFaultsGivesAWrongChart`, in 6 of its first 2,100 seeds, and 9 of about 2,900 further ones.
 - **Symptom:** An allergic patient had no allergies, or a chart had two persons.
-- **Test:** That model always runs these seeds.
+- **Test:** That model always runs these seeds. `TestNoClockLetsOverwriteReturnADeletedPatientsList` has the expected failure of one check under a fast clock.
 
 | Seeds | Cause | Fix |
 |---|---|---|

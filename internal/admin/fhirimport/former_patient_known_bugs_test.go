@@ -1,0 +1,71 @@
+package fhirimport
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/erasurelist"
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/records"
+)
+
+func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "erasure-model-3", "expected one person", func(t *testing.T) {
+		r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
+		saved := r.beginBackup().Finish()
+		requireNoError(t, r.unbindUnderLock())
+		_, err := r.importUnderLock(r.parseImport("south", strings.Fields("map=9:0 9=C 9:egg complete confirm=dry-run")))
+		requireNoError(t, err)
+		r.losePersonRecords()
+		r.restoreUnlessOtherPerson(saved)
+		r.dropAbsentShards()
+		r.importChartOfA()
+		if codes := r.ListCodes(formatKey(0)); hasAny(codes, "latex") && hasAny(codes, "egg") {
+			t.Errorf("the list has %q, expected one person", codes)
+		}
+	})
+}
+
+// erasure-model-2: the exporting host's clock is ahead of the importing host's by skew.
+func checkOverwriteAfterADeletion(t *testing.T, skew time.Duration) {
+	c := newNamedChartOfA(t)
+	saved := c.beginBackupAt(time.Now().Add(skew)).Finish()
+	patientRemovals["deletion"](c)
+	c.putPatientOfB()
+	c.overwriteUnlessOtherPerson(saved, formatKey(0))
+	if slices.Contains(c.ListCodes(formatKey(0)), "latex") {
+		t.Error("the former patient's allergy is in another person's chart, expected ErrOtherPerson")
+	}
+}
+
+func TestNoClockLetsOverwriteReturnADeletedPatientsList(t *testing.T) {
+	t.Parallel()
+	t.Run("slow clock", func(t *testing.T) { checkOverwriteAfterADeletion(t, -time.Hour) })
+	t.Run("fast clock", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "erasure-model-2", "is in another person's chart", func(t *testing.T) {
+			checkOverwriteAfterADeletion(t, time.Hour)
+		})
+	})
+}
+
+// s2ops-17: clients read every archived value of a list that Departures.Lists does not name.
+func TestHistoryWithholdsAClientsListFromBeforeADeparture(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "s2ops-17", "no departure withholds the history", func(t *testing.T) {
+		f := newMisfiledFixture(t)
+		f.movePatient()
+		store := &bulk.StateStore{Cluster: f.Connection}
+		departures, _, err := bulk.ReadState[erasurelist.Departures](t.Context(), store, records.FormatDeparturesKey("2"))
+		requireNoError(t, err)
+		if _, isWithheld := departures.Lists[formatKey(2)]; !isWithheld {
+			t.Fatalf("the departures lack the source's list %s", formatKey(2))
+		}
+		if _, isWithheld := departures.Lists[clientListKey]; !isWithheld {
+			t.Errorf("no departure withholds the history of %s", clientListKey)
+		}
+	})
+}
