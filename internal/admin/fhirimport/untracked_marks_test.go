@@ -8,6 +8,8 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // runForEachLoss calls run in a subtest for each subset of the records that describe the allergies of chart 0.
@@ -136,6 +138,17 @@ func TestRestoredMarkOfAClosedGapLastsUntilItsExportIsRepeated(t *testing.T) {
 // s2chart-14
 func TestSurvivingMarkOfAMergeEndsOnAListOfAClientsType(t *testing.T) {
 	t.Parallel()
+	checkSurvivingMergeMark(t, nil)
+}
+
+func TestOnlySurvivingMarkOfAMergeEnds(t *testing.T) {
+	knownbug.ExpectFailure(t, "s2chart-14", "IsIncomplete = true, expected false", func(t *testing.T) {
+		checkSurvivingMergeMark(t, fhirapi.ListWritableTypes())
+	})
+}
+
+// checkSurvivingMergeMark loses a merge that follows the backup, and the duplicate's lists of lostTypes.
+func checkSurvivingMergeMark(t *testing.T, lostTypes []string) {
 	c := newNamedChartOfA(t)
 	c.Memory.EditValue(formatListKey(0, "Goal"), true, func([]byte) []byte {
 		return []byte(`{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Goal","id":"g"}}]}`)
@@ -143,6 +156,9 @@ func TestSurvivingMarkOfAMergeEndsOnAListOfAClientsType(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatPatient(1, "A", 1940)))
 	saved, markedKey := c.beginBackup().Finish(), formatListKey(1, "Goal")
 	c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
+	for _, resourceType := range lostTypes {
+		c.loseRecords(formatListKey(1, resourceType))
+	}
 	duplicateKey := formatListKey(1, patientType)
 	c.loseRecords(duplicateKey, formatShardKey("north", plan.GetShard(duplicateKey)), formatSourceKey("north"),
 		formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("1"))))
