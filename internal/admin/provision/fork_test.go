@@ -30,10 +30,12 @@ func TestReconcileFindsAMapThatOnlyANewServerHas(t *testing.T) {
 	c.putRecord("key")
 	servers := c.Map().Servers
 	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[1:]), "--keep-clients", servers[0].Site)
+	c.killProcesses(c.RepairAgents...) // An agent that still polls the removed server would spread its map.
 	_, store := c.openAdminStore()
 	current := store.Map()
 	c.signMap(current.NewSuccessor(servers, current.Servers), 0, 0)
 	c.check(store.PublishMap(c.signMap(current.NewSuccessor(current.Servers, nil), 1, len(servers)-1)))
+	c.startProcesses(c.RepairAgents...)
 
 	inventoryFlag := "--inventory=" + c.writeInventory(servers)
 	c.expectText(c.runFailingCommand(1, "cluster", "apply", inventoryFlag), `"maskstore cluster reconcile" in the other, with --inventory`)
