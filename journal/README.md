@@ -100,6 +100,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Placement](placement.md)
 - [Membership change](membership.md)
 - [Two maps of one epoch, and the value key in the map](map-forks.md)
+- [A revoked server that is off counts toward every fence](stopped-members.md)
 - [Trust anchor, host state and revocation](trust-and-revocation.md)
 - [A revoked name stays revoked](permanent-revocation.md)
 - [An index of the issued certificates](certificate-index.md)
@@ -149,6 +150,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [A chart admits a patient only after reading its lists](admission-to-a-chart.md)
 - [One bulk command at a time](command-lock.md)
 - [A restore marks each list whose person it cannot prove](restored-persons.md)
+- [A restore does not combine a chart's states from before and after a departure](vacated-lists.md)
+- [A mark that no binding tracks becomes a gap](untracked-marks.md)
 - [A Patient names its chart's lists](list-types.md)
 - [A chart that keeps an edited Patient](removed-patients.md)
 - [A list records its chart's departures and reassignments](binding-marks.md)

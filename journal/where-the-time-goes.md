@@ -38,3 +38,19 @@ So this size shows the machine more than the design. Before any work on speed, r
 ## What the fixes of the write protocol cost
 
 `mass-casualty.toml` followed each of those runs. Its read p99 was 32.9, 32.1 and 32.1 ms, against 31.4, 31.3 and 31.8 ms for cde44df9. The write p99 was 168 ms in all six.
+
+## What all fixes up to 6a615427 cost
+
+These are three alternated runs of `mass-casualty.toml` and `scripts/measure-bulk 100000`, on an otherwise idle machine of 32 cores. The host withheld 1 to 27 s of CPU time in each run.
+They measure the fixes together, and none by itself.
+
+| | cde44df9 | 6a615427 |
+|---|---|---|
+| `mass-casualty`, read p99 (ms) | 44.6, 32.0, 36.6 | 32.1, 31.3, 32.0 |
+| Its write p99 (ms) | 181, 168, 171 | 168, 169, 169 |
+| First import (records/s) | 10,800, 11,800, 13,300 | 9,200, 10,100, 9,700 |
+| The same import again | 24,500, 27,800, 30,000 | 21,900, 25,200, 23,000 |
+| Export | 34,200, 33,300, 36,900 | 24,900, 28,200, 25,800 |
+| Restore | 27,700, 28,500, 30,500 | 18,500, 22,000, 18,900 |
+
+The hot record is no slower. By the medians, **import has lost 18%, export 25% and restore 34%.** Nobody has traced which fix costs how much.

@@ -7,7 +7,7 @@ import (
 )
 
 // release is the release that this source belongs to.
-const release = "0.6.0"
+const release = "0.7.0"
 
 // version is set by packaging/build.sh with -ldflags=-X.
 var version string
