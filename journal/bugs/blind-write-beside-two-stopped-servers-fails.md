@@ -11,3 +11,6 @@
   The cause of those waits has not been traced, and no test shows them.
 - **Failed attempts:** In the simulator, 200 callers on 20 hosts wrote one record with IDs beside two stopped servers. None of 32,000 calls took over 0.3 s, before or after the fix of [s2core-1](editors-time-out-beside-silent-servers.md).
   That load had no reads, no deletes and no shortage of CPU time.
+  With reads and writes without IDs beside them, the slowest of 34,070 simulated calls took 1.1 s. If a quarter of the calls are Updates, most writes wait for over 1 s, also with all servers, which is another symptom.
+  At fa1af108, on four shared cores at a load average of about 240, the script's six loads had no failure. Their slowest writes took 0.5 s in the load with 32,341 calls, and 2.8 to 5.2 s in those with 15,392 to 26,236.
+  That suggests a shortage of CPU time, which the simulator does not model.

@@ -5,5 +5,5 @@
 - **Symptom:** `erase repeat` failed, new values had no history, and the remedy deleted them.
 - **Cause:** That release logged no tombstone in the new cluster, so no archive got the digest.
 - **Fix:** `erase repeat` adopts such an erasure if every archived version of its keys is later than its end, and none is a copy from an earlier backup. The lowest version becomes its tombstone.
-- **Test:** `TestRepetitionAdoptsAnErasureThatPrecedesEveryValue` in test/e2e.
+- **Test:** `TestRepetitionAdoptsAnErasureThatPrecedesEveryValue` in test/e2e. The case of a slow clock has no test, because the in-memory store has no archive.
 - **Cost:** That comparison uses the administrator's and the servers' clocks. If `erasures.json` is lost and the former was slow, an archive that has missed the erasure can keep the values from the period of that difference.

@@ -1,0 +1,15 @@
+# Some simulator seeds stalled without a diagnosis
+
+- **ID:** 0.6 listed-19. **Status:** open, and not reproduced. **Found by:** the [simulator's campaigns](../simulation-campaigns.md), and the [last checks of release 0.6.0](../last-checks-0.6.md#511000-seeds-not-a-million).
+- **Symptom:** Operations did not finish within a progress check, in the seeds below.
+- **Cause:** Unknown. Any change of the protocol or the simulator gives a seed another schedule, so a seed that passes now shows no fix.
+- **Test:** None. At 6a615427 all seven seeds pass. Neither 2,511 seeds from 301,065,000 with `--steady-writers` nor 3,548 from 610,420,000 with `--small-tables` had a stall.
+  The second range found [checker-3](checker-omits-an-evicted-conditional-write.md). Those ranges are small: 511,000 seeds of release 0.6.0 had four stalls.
+
+| Seed | Flag | What is known |
+|---|---|---|
+| 300018215 | | Three writers at a long round trip got no ballot beside a silent member. |
+| 301065685, 301067636 | `--steady-writers` | Some writes succeeded. The load may have exceeded the record's capacity. |
+| 401001099 | `--steady-writers` | The writers offered 3.4 times what the link carried. |
+| 1709, 610420042 | `--small-tables` | No cause is recorded. |
+| 610283322 | | A Store of 131,073 bytes was repeated while its connections closed. |
