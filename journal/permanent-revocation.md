@@ -29,7 +29,6 @@ The command refuses a selection that takes a group's write quorum, unless it get
 
 `cluster apply` revokes a site after the last epoch, because its servers supply their copies until then. The map then no longer names the site,
 so the command first saves its intent in `removed-sites.json`, and a repetition finishes it. The map's history could not replace that file: it does not say whether the operator kept the clients.
-A directory without that record takes the sites of an unfinished change from the history, and needs `--keep-clients` again.
 
 A site with no known certificate but those of its servers keeps its name. Otherwise removing the only server of a site could never be undone.
 A restored directory may not know the site's workstations, so the list gains the entry `clients/SECONDS/SITE`, which revokes the site's other roles up to that time.

@@ -6,8 +6,7 @@
   servers, and those workstations still read and wrote.
 - **Cause:** A site with no known certificate but those of its servers was not revoked, and a directory cannot tell that it was restored.
 - **Fix:** The removal of such a site revokes all its certificates so far except those of servers, so the site can still return.
-  A directory that resumes another's change had also missed the sites which that change had dropped. It now takes them from the map's history, unless it has saved that their clients stay.
-- **Tests:** `TestRemovalRevokesWorkstationsThatARestoredDirectoryLacks` and `TestResumedChangeRevokesTheSiteThatItHasDropped` in internal/admin/provision, and `TestClientsEntrySparesServersAndLaterCertificates` in internal/cluster/revocation.
+- **Tests:** `TestRemovalRevokesWorkstationsThatARestoredDirectoryLacks` in internal/admin/provision, and `TestClientsEntrySparesServersAndLaterCertificates` in internal/cluster/revocation.
 - **Cost:** One entry in the revocation list, which earlier releases pass on but do not enforce. The removal then needs a write quorum for that list.
 - **Limit:** A certificate that is not valid yet at the removal, because its issuer's clock was over an hour ahead, is not covered.
 - **Failed attempts:** None was built. Revoking the whole site would keep it from returning. A record of each site's first client on the servers would miss the certificates of earlier releases.

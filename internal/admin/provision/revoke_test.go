@@ -136,24 +136,3 @@ func TestRemovalRevokesASiteWhoseWorkstationsHaveExpired(t *testing.T) {
 		t.Errorf("the removal is %+v with error %v, expected the revocation of %s", removal, err, identity.Site)
 	}
 }
-
-// 0.6 listed-15. The directory has not begun the change, or was restored during it.
-func TestResumedChangeRevokesTheSiteThatItHasDropped(t *testing.T) {
-	f := newFixture(t)
-	former := f.publishReplacement("clinic")
-	target := f.Map().Servers
-	dropped := slices.DeleteFunc(slices.Clone(former), func(server cluster.Server) bool { return slices.Contains(target, server) })[0].Site
-	expectSites := func(keptSites, expected []string) SiteRemoval {
-		t.Helper()
-		removal, err := f.PlanSiteRemoval(target, keptSites)
-		if err != nil || !slices.Equal(removal.ListSitesThatLoseClients(), expected) {
-			t.Fatalf("the removal is %+v with error %v, expected that %q lose their clients", removal, err, expected)
-		}
-		return removal
-	}
-	expectSites(nil, []string{dropped})
-	// The choice to keep them holds for every further run in this directory.
-	for _, keptSites := range [][]string{{dropped}, nil, nil} {
-		f.check(f.SaveSiteRemoval(expectSites(keptSites, nil)))
-	}
-}

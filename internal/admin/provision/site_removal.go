@@ -30,8 +30,6 @@ const (
 type storedRemovedSites struct {
 	FormatVersion int      `json:"format_version"`
 	Sites         []string `json:"sites"`
-	// KeptSites are the other removed sites.
-	KeptSites []string `json:"kept_sites,omitempty"`
 }
 
 // RemovedSite is a site that loses its last server in a membership change.
@@ -89,16 +87,22 @@ func (r SiteRemoval) listSites(isSelected func(RemovedSite) bool) (sites []strin
 // Each loses its clients, unless it is in keptSites, or got its first server in the unfinished change, whose undo must
 // restore the former state. One that has only servers, which can access no record of another host, keeps its name.
 func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (SiteRemoval, error) {
-	saved, err := i.loadRemovedSites()
+	sites, err := i.loadRemovedSites()
 	if err != nil {
 		return nil, err
 	}
-	// Another directory may have begun the unfinished change, and have dropped some of these sites.
-	establishedSites := slices.Concat(saved.Sites, listServerSites(i.store.Map().GetOriginalMembership().PreviousServers))
-	currentSites := listServerSites(i.store.Map().Membership().ListTargetServers())
-	sites := slices.Concat(establishedSites, currentSites)
+	establishedSites := slices.Clone(sites)
+	for _, server := range i.store.Map().GetOriginalMembership().PreviousServers {
+		establishedSites = append(establishedSites, server.Site)
+	}
+	for _, server := range i.store.Map().Membership().ListTargetServers() {
+		sites = append(sites, server.Site)
+	}
 	slices.Sort(sites)
-	targetSites := listServerSites(target)
+	var targetSites []string
+	for _, server := range target {
+		targetSites = append(targetSites, server.Site)
+	}
 	sites = slices.DeleteFunc(slices.Compact(sites), func(site string) bool {
 		return containsSite(targetSites, site) || i.isRevokedPermanently(cluster.Server{Site: site})
 	})
@@ -127,8 +131,7 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 	}
 	var removal SiteRemoval
 	for _, site := range sites {
-		wasKept := containsSite(saved.KeptSites, site) && !containsSite(currentSites, site)
-		isKept := wasKept || containsSite(keptSites, site) || !containsSite(establishedSites, site)
+		isKept := containsSite(keptSites, site) || !containsSite(establishedSites, site)
 		removed, err := i.planRemovedSite(site, certificates, isKept)
 		if err != nil {
 			return nil, err
@@ -136,13 +139,6 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 		removal = append(removal, removed)
 	}
 	return removal, nil
-}
-
-func listServerSites(servers []cluster.Server) (sites []string) {
-	for _, server := range servers {
-		sites = append(sites, server.Site)
-	}
-	return sites
 }
 
 func (i *Issuer) planRemovedSite(site string, certificates []Certificate, isKept bool) (RemovedSite, error) {
@@ -167,31 +163,31 @@ func (i *Issuer) getRemovedSitesPath() string {
 	return filepath.Join(i.admin.StateDirectory, removedSitesFileName)
 }
 
-func (i *Issuer) loadRemovedSites() (stored storedRemovedSites, err error) {
+func (i *Issuer) loadRemovedSites() ([]string, error) {
 	path := i.getRemovedSitesPath()
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return stored, nil
+		return nil, nil
 	} else if err != nil {
-		return stored, err
+		return nil, err
 	}
+	var stored storedRemovedSites
 	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return stored, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if stored.FormatVersion != removedSitesFormatVersion {
-		return stored, fmt.Errorf("%s: format version is %d, expected %d", path, stored.FormatVersion, removedSitesFormatVersion)
+		return nil, fmt.Errorf("%s: format version is %d, expected %d", path, stored.FormatVersion, removedSitesFormatVersion)
 	}
-	return stored, nil
+	return stored.Sites, nil
 }
 
-// SaveSiteRemoval replaces the saved sites with those of removal. It precedes the change, under the membership lock.
+// SaveSiteRemoval replaces the saved sites with those that lose their clients. It precedes the change, under the membership lock.
 func (i *Issuer) SaveSiteRemoval(removal SiteRemoval) error {
-	if len(removal) == 0 && CheckAbsent(i.getRemovedSitesPath()) == nil {
+	sites := removal.ListSitesThatLoseClients()
+	if len(sites) == 0 && CheckAbsent(i.getRemovedSitesPath()) == nil {
 		return nil
 	}
-	stored := storedRemovedSites{FormatVersion: removedSitesFormatVersion, Sites: removal.ListSitesThatLoseClients()}
-	stored.KeptSites = removal.listSites(func(site RemovedSite) bool { return !slices.Contains(stored.Sites, site.Site) })
-	encoded, err := json.Marshal(stored)
+	encoded, err := json.Marshal(storedRemovedSites{FormatVersion: removedSitesFormatVersion, Sites: sites})
 	if err != nil {
 		return err
 	}
