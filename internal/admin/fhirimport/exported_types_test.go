@@ -174,7 +174,12 @@ func TestTypeThatTheServerMayNotSupportKeepsItsEntriesAndItsPeriod(t *testing.T)
 	} {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newRequestImport(1, request, patient, formatAllergy("a", 0, "latex")))
-		c.checkConflicts(c.newRequestImport(2, request+test.query, patient, test.warning))
+		warned := c.newRequestImport(2, request+test.query, patient, test.warning)
+		if test.query == "" { // s2import-6: the source may have removed its last allergy.
+			c.checkRefusal(warned, "--empty-type AllergyIntolerance")
+			warned.AllowsGap = true
+		}
+		c.checkConflicts(warned)
 		c.CheckLists("latex")
 		next := c.newRequestImport(3, request+"&_since=2026-01-02T00:00:00Z", formatAllergy("b", 0, "soy"))
 		if test.isCovered {

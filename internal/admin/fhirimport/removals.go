@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 )
 
 // Without ImportOptions.MaxRemovals, a run may remove DefaultMaxRemovals entries, and a complete export may lack one
@@ -54,7 +56,17 @@ func (r *importRun) checkRemovals() error {
 // checkAbsentTypes refuses a complete export that lacks one of the source's types and does not say why. An export
 // has no file for a type that was not requested, and none for a type whose last resource was removed.
 func (r *importRun) checkAbsentTypes() error {
-	if len(r.result.OtherTypes) == 0 || r.options.AllowsGap {
+	if r.options.AllowsGap {
+		return nil
+	}
+	for _, resourceType := range r.plan.Options.RequestedTypes {
+		hasEntries := r.result.EntryCounts[resourceType] > 0 && !fhir.Name(resourceType).IsMedication()
+		if r.plan.Options.IsComplete && hasEntries && r.plan.MayOmitType(resourceType) {
+			return fmt.Errorf("the source has %s entries, and the complete export has no such resource but an issue with the code not-supported, "+
+				"so no list was written; pass --empty-type %[1]s if the source has removed them all, or --allow-gap to keep them", resourceType)
+		}
+	}
+	if len(r.result.OtherTypes) == 0 {
 		return nil
 	}
 	return fmt.Errorf("the source has %s entries, and the complete export has no such resource, so no list was written; "+
