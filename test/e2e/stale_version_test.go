@@ -114,14 +114,29 @@ func (c editedCluster) recoverFromCopies(copies []string, flags ...string) {
 		}
 		requireNoError(c.t, errors.Join(server.Start(), server.WaitUntilLive(c.t.Context())))
 	}
-	// The agent may mark one of the two old disks incomplete. During a run that counts as a restart, which needs a second one.
+	// A mark during a run counts as a restart, which needs another run. Each of two agents may mark one of the old disks.
 	arguments := append([]string{"recover", "--allow-missing-records"}, flags...)
-	if first := c.cli.run(nil, arguments...); strings.Contains(first.stderr, "restarted") {
-		c.cli.requireExit(0, arguments...)
-	} else if first.exitCode != 0 {
-		c.t.Fatalf("recover exited with %d: %s", first.exitCode, first.stderr)
+	last := c.cli.run(nil, arguments...)
+	for runCount := 1; strings.Contains(last.stderr, "restarted") && runCount <= max(1, c.countMarkedDisks()); runCount++ {
+		c.t.Logf("run %d of recover: %s", runCount, last.stderr)
+		last = c.cli.run(nil, arguments...)
+	}
+	if last.exitCode != 0 {
+		c.t.Fatalf("recover exited with %d: %s", last.exitCode, last.stderr)
 	}
 	requireNoError(c.t, c.WaitUntilActive(c.t.Context()))
+}
+
+// countMarkedDisks returns the number of servers whose log shows that an agent has marked their disk as an old copy.
+func (c editedCluster) countMarkedDisks() (count int) {
+	for _, server := range c.Servers {
+		log, err := os.ReadFile(server.LogPath)
+		requireNoError(c.t, err)
+		if strings.Contains(string(log), "the data directory is an old copy") {
+			count++
+		}
+	}
+	return count
 }
 
 func TestStaleVersionMatchesNothingAfterRecover(t *testing.T) {
