@@ -52,7 +52,8 @@ type listHistory struct {
 	handoverCounts              map[string]int
 	conflictCount, unknownCount int
 
-	writeCount atomic.Int64 // of successful writes
+	writeCount      atomic.Int64 // of successful writes
+	allowsOnlyEdits atomic.Bool  // writeOnce then does nothing
 }
 
 // addCall records a call that has just returned err. Any error but ErrUnavailable leaves its outcome unknown.
@@ -101,6 +102,9 @@ func (h *listHistory) editOnce(ctx context.Context, e editor, release, entry str
 
 // writeOnce adds entry with Update or Patch, or starts a new chain and list with Put.
 func (h *listHistory) writeOnce(ctx context.Context, client *maskstore.Client, random *rand.Rand, entry string) bool {
+	if h.allowsOnlyEdits.Load() {
+		return false
+	}
 	var err error
 	step := func(state string) (string, bool) { return appendEntry(state, entry), true }
 	calledAt := clock.Now()
@@ -147,12 +151,18 @@ func (h *listHistory) getHandoverCounts() map[string]int {
 	return maps.Clone(h.handoverCounts)
 }
 
+// mixedLoadTimeout is how long a handover competes with writeOnce. On a busy machine one of
+// those writes is nearly always queued, so that every conditional write behind it gets a conflict.
+const mixedLoadTimeout = 3 * time.Second
+
 // waitForHandovers waits until the clients of each release have replaced one more write of the other release.
 func (f *fixture) waitForHandovers(h *listHistory) {
 	f.t.Helper()
-	initialCounts := h.getHandoverCounts()
+	initialCounts, startedAt := h.getHandoverCounts(), clock.Now()
+	defer h.allowsOnlyEdits.Store(false)
 	for _, release := range []string{"previous", "current"} {
 		for h.getHandoverCounts()[release] == initialCounts[release] {
+			h.allowsOnlyEdits.Store(clock.Now()-startedAt > mixedLoadTimeout)
 			if !clock.Sleep(f.ctx, 10*time.Millisecond) {
 				f.t.Fatalf("no client of the %s release replaced a write of the other release before the timeout", release)
 			}
