@@ -575,7 +575,7 @@ A further model-run reader, which wrote none of the tests concerned, tried the s
 All six are confirmed by reading: `selectRecoveredAttempts`, the removed wait of 4 s, `runAfterDryRun`, the seeds of the killed swap, `patientRequest`, and the test of `calledAt`. Each only narrows an allowance or adds a check.
 The limit of 15 s for slow-link-2 also holds for a read that never ends, because its wait of a minute then counts.
 
-## Changes from d8e55802 to 903b9791
+## Changes from d8e55802 to 3a4e3670
 
 The same reader read the removed and changed lines of the tests, the harness and the scenarios, and the lines added to existing tests. No scenario file changed. A verdict rests on reading unless it names a run.
 
@@ -587,7 +587,11 @@ The same reader read the removed and changed lines of the tests, the harness and
 | `checkDescent`: finished calls | An anchored entry may vanish if the product lists its call as finished. | **Too wide. Narrowed.** It believed the code under test. An ID that was announced, or that has copies, is no longer excused. |
 | `checkHistory` | A fourth search orders the conflicts of each condition. | As strict. It only prunes legal steps of the same specification, and no budget changed. |
 | `copyAheadAndLoseAWrite` | The lagging servers also miss the Commit. | Accepted. With it, `recover` now rightly drops nothing, and the four tests need a dropped version. `TestRecoveryLeavesARecordWithMissedWritesUndecided` has the former schedule. |
-| `TestVersionThatIsPendingOnEveryMemberIsCommitted` (3608b307) | After a failure, the sweep need only reach a write quorum, and anti-entropy the rest. | Right for a slow member, but **nothing required any longer that the sweep reaches all prompt ones. Restored** as `TestSweepAloneCommitsAVersionThatIsPendingOnEveryMember`. |
+| `TestVersionThatIsPendingOnEveryMemberIsCommitted` (3608b307) | After a failure, the sweep need only reach a write quorum, and anti-entropy the rest. | Right for a slow member, but **nothing required any longer that the sweep reaches all prompt ones. Restored** as `TestSweepAloneCommitsAVersionThatIsPendingOnEveryMember`. Without the sweep that test fails, and the changed one had not passed after about 90 s. |
+| `waitForHandovers` in both rolling upgrades (c17f4811) | After 3 s of a wait, the workers with Update, Patch and Put pause until the handover. | **The workload is lighter on a busy machine, and left.** A PutIf behind another write rightly gets a conflict, and no promise says that it ever wins. The history's check, the handovers and the timeouts are the same. |
+| `recoverFromCopies` (57709d13) | `recover` may be repeated once for each disk that an agent has marked, instead of once. | Accepted, and **slightly weaker**. A second repetition needs two marks in the servers' logs, and the last run must succeed. |
+| `TestReconcileFindsAMapThatOnlyANewServerHas` (e362f637) | The agents are stopped while the two maps are sent. | As strict. An agent could spread the map that the test's premise confines to one server. |
+| `TestResumedChangeRevokesTheSiteThatItHasDropped` (c44503ec) | It is an expected failure, because its fix was undone. | Accepted. The bug, resumed-removal, is open again and in the README. |
 | `TestAgentWaitsForTheTableOfAServerThatAnswers` | Read errors replace a refused request. | Accepted. It was an expected failure, and a refused connection is a silent server. **That case is part of KB9.** |
 | `TestUndoFromAnotherDirectoryDeletesTheCopies` | The copy is on a server of the map. | Accepted. The former expected failure demanded a map that would have deleted nothing. **A copy on a server outside every map is not tested.** |
 | `TestGroupWithoutAWriteQuorumDropsItsStoppedMembers` | The revoked servers are killed, and named with `--stopped`. | Accepted. It was an expected failure, and the command now needs that statement. |
@@ -610,6 +614,7 @@ The same reader read the removed and changed lines of the tests, the harness and
 | The expected failures of s1fhir-1, -3, -4, -9 and -11, s1erase-4 and -5, s1chart-1 and -5, restore-2, restore-17, listed-2, listed-10 and s1client-merge | They are ordinary tests, or cover what remains. | Stricter. restore-17 now expects marked lists, because no restore of a mixed backup is complete. |
 | A chart that changed its person during the export | Its lists are marked and empty, instead of absent. | Stricter |
 | `--allow-gap`, `--complete`, manifests, namesakes and confirmations in set-ups; `--empty-type Immunization` in `test/fhir-clients` | The inputs meet new preconditions. | As strict. Each new refusal has its own test. |
+| `TestTypeThatTheServerMayNotSupportKeepsItsEntriesAndItsPeriod` | One export must first be refused. | Stricter |
 | The operator's model | Unchanged | **It is outdated beyond CI's 60 seeds.** Seed 64 gets `both-changed` for a prescription whose Medication is of unknown order. The manual says so, and the prescription has the right copy. |
 
 ## What the simulator still allows
