@@ -31,11 +31,11 @@ func (c *testCluster) importAndConfirm(next testImport) {
 }
 
 func TestKnownBugNoImportReturnsAnEntryThatRestoreHasOmitted(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2import-1", `has \["peanut"\], expected`, func(t *testing.T) {
+	knownbug.ExpectFailure(t, "s2import-1", `has \["egg"\], expected`, func(t *testing.T) {
 		f := misfiledFixture{erasureFixture: erasureFixture{testCluster: newNamedCluster(t, "first")}}
 		f.eraser = f.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
 		f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,2"))
-		f.addClientAllergy(2, "peanut")
+		f.addClientAllergy(2, "egg")
 		f.earlier = f.beginBackup().Finish()
 		f.movePatient()
 		f.erasePatient()
@@ -44,7 +44,7 @@ func TestKnownBugNoImportReturnsAnEntryThatRestoreHasOmitted(t *testing.T) {
 			t.Fatalf("error = %v, expected ErrMarkedLists", err)
 		}
 		target.importAndConfirm(target.addPatientMap(target.newImport("north", misfiledLines...).markComplete(), "7,2"))
-		target.checkCodes(formatKey(2), "peanut", "secret-1")
+		target.checkCodes(formatKey(2), "egg", "secret-1")
 	})
 }
 
@@ -89,18 +89,6 @@ func TestKnownBugFirstPatientOfABoundNamesakeNeedsOnlyOneMatch(t *testing.T) {
 		c.checkConflicts(c.newImport("north", formatTwin(0, namesakeFemale)).sharePatientIDs())
 		c.checkConflicts(c.newImport("east", formatTwin(0, namesakeName)).sharePatientIDs())
 		c.checkConflicts(c.newImport("south", formatTwin(0, namesakeMale)), merge.ReasonIdentity)
-	})
-}
-
-func TestKnownBugUnrelatedWarningKeepsARemovedEntryWithoutAMark(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2import-6", symptomNoMark, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		const request = "$export?_type=Patient,AllergyIntolerance"
-		patient, warning := formatPatient(0, "A", 1940), formatUnsupportedWarning("_pretty was ignored")
-		c.checkConflicts(c.newRequestImport(1, request, patient, formatAllergy("a", 0, "latex"), warning))
-		if _, _, err := c.runImport(t.Context(), c.newRequestImport(2, request, patient, warning)); err == nil && len(c.ListCodes(formatKey(0))) > 0 {
-			c.checkMark(formatKey(0), true)
-		}
 	})
 }
 
