@@ -13,8 +13,16 @@ Each tester was a model that had written none of the code. Their scripts are not
 | s1write | Those of the write protocol and of memory, and an upgrade from cde44df9 under load | 03036874 | 3 |
 | s1fhir | Those of the FHIR API and of import's new finds | fc1e0a9f | 11 |
 | s1disk | Those of old disks and of the archive | fc1e0a9f | 4 |
+| s2core | The core, with a check of 205,009 calls against the promises | d8e55802 | 7 |
+| s2client | Clients, the gateway and import | d8e55802 | 19 |
+| s2ops | The operator's tools | d8e55802 | 18 |
+| s2disk | The fixes of old disks, `recover` and clocks | 923014f3 or shortly after | 7 |
+| s2chart | Those of empty lists, identity, doses and restore | e43c5656 | 16 |
+| s2access | Those of membership, keys and the archive | 3608b307 | 4 |
+| s2write | Those of directories, stamps and writers' turns | b8bbdde9 | 4 |
+| s2import | Those of s2client, s2ops and s2chart | Shortly before c8ba65f8 | 13 |
 
-Every tester of fixes found bugs. **No tester has tried** the fixes of s1erase, s1chart, s1write, s1fhir, s1disk-1, s1core-1, s1core-2, s1ops-4, or of 0.6 cluster-7, cluster-10, reports-12 and reports-5 to -8.
+Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s2access-1 and of s2import, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
 
 ## The scripts of 0.6
 
@@ -33,12 +41,15 @@ At fc1e0a9f, 151 of 163 passed unchanged, in one run without the controls.
 
 Copies of the eight with a changed step pass. The scripts of archive-2, archive-5 and access-5 shift only the agent's clock, which no longer causes an expiry, so their passes prove little.
 
-At d8e55802, 158 of 163 controls passed. Those of core-6, fhir-15, fhir-16, restore-13 and review-5 fail for the reasons above.
+At b7cc98aa, 154 of 163 controls passed. Those of core-6, fhir-15, fhir-16, restore-13 and review-5 fail for the reasons above, and those of reports-4, -9, -10 and -14 need `--complete` for their first import.
 
 ## Untried leads
 
-- **Revocation:** wiped servers may satisfy an archive's request for the list. An indexed host without a record is skipped. A liar that has just joined may block `cluster apply`.
-- **Writes:** a correct member with a very long pending list may be asked without end. `settle` may date evicted IDs too early. Slow readers may exhaust a server's budget for replies.
-- **Disks:** A server on a full disk keeps its table of positions only in memory. No tester has tried [the order of directories](directory-order.md) or [missed writes](missed-writes.md).
-- **History:** the three leads were real: [old archive volumes](bugs/outdated-archive-served-the-former-chart.md), [slow clocks](bugs/wrong-server-clocks-misdated-a-version.md) and [a soak's missing values](bugs/map-change-beside-a-silent-server-lost-values.md).
-- **Import and restore:** an undo or a move during an export; `--part` with `abandon`; pinned Medications beside restore, revert and erase; every import was once refused after a killed confirmation and lost disks.
+- **Revocation and membership:** wiped servers may satisfy an archive's request for the list. A liar that has just joined may block `cluster apply`.
+  `reconcile` may not end a fork during a replacement of stopped servers. With five stopped and two restarted members only `recover` sets the floors, which the runbook does not say. `cluster apply` and `quarantine` may count empty directories.
+- **Writes:** a correct member with a very long pending list may be asked without end. Four editors 600 ms away raised the near ones' median from 0.44 to 4 s since 6a615427, in one load.
+  The fix for lossy editors ran only in the simulator for calls with request IDs. `TestContendingEditsBesideFaultsBlockNoReads` misses its limit with 2 of 9 other seeds.
+- **Disks:** `settle` shows no trace of a missed write. Two liars may keep `status` failing. Two agents that each find one old disk late report neither. `compareGroupTerms` forgets a refutation once its witnesses are silent.
+- **History:** a flipped bit in the last record of a compacted `MANIFEST`.
+- **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
+  One seed of the twin fuzzer, 9102, has an undiagnosed conflict. The operator's model is outdated at seed 64, which CI does not run.
