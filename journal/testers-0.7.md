@@ -16,11 +16,11 @@ Each tester was a model that had written none of the code. Their scripts are not
 | s2core | The core, with a check of 205,009 calls against the promises | d8e55802 | 7 |
 | s2client | Clients, the gateway and import | d8e55802 | 19 |
 | s2ops | The operator's tools | d8e55802 | 18 |
-| s2disk | The fixes of old disks, `recover` and clocks | 923014f3 or shortly after | 7 |
+| s2disk | The fixes of old disks, `recover` and clocks | d66b7441 | 7 |
 | s2chart | Those of empty lists, identity, doses and restore | e43c5656 | 16 |
 | s2access | Those of membership, keys and the archive | 3608b307 | 4 |
 | s2write | Those of directories, stamps and writers' turns | b8bbdde9 | 4 |
-| s2import | Those of s2client, s2ops and s2chart | Shortly before c8ba65f8 | 13 |
+| s2import | Those of s2client, s2ops and s2chart | Shortly before c8ba65f8 | 14 |
 
 Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s2access-1 and of s2import, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
 
