@@ -10,6 +10,7 @@ Three testers each found one more such pair, because only one kind of removal, a
 1. Each write of import that removes an entry from a chart whose `Patient` is removed sets the list's departure time. So [restore adds no `Patient`](restored-persons.md) beside it, whichever command has removed that.
 2. After a recovery, a list that a source has emptied before the backup is no answer beside that source's `Patient` if the backup lacks that. Restore skips and marks it, also if it has survived with the same value.
 3. `--overwrite` skips a chart if a patient that the backup binds to it is no longer bound to it, and the chart has any entry that no restore of this backup has stored. That needs no clock, and no record that release 0.6.0 lacks.
+   If another of the backup's patients has stayed, it skips [only the lists of the one who left](bugs/unbind-makes-other-lists-unrestorable.md).
 
 The model has added [further cases](bugs/restore-and-undo-paired-two-states-of-a-chart.md), mostly of backups that overlapped a command.
 

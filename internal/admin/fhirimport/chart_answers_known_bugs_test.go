@@ -1,12 +1,9 @@
 package fhirimport
 
 import (
-	"errors"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/knownbug"
 )
@@ -20,33 +17,6 @@ const (
 	namesakeFemale = namesakeName + `,"gender":"female"`
 	namesakeMale   = namesakeName + `,"gender":"male"`
 )
-
-// importAndConfirm runs next, and confirms each identity conflict that it reports.
-func (c *testCluster) importAndConfirm(next testImport) {
-	c.t.Helper()
-	_, conflicts, err := c.runImport(c.t.Context(), next)
-	requireNoError(c.t, err)
-	_, _, err = c.runImport(c.t.Context(), next.resolveConflicts(merge.ConfirmIdentity, conflicts...))
-	requireNoError(c.t, err)
-}
-
-func TestKnownBugNoImportReturnsAnEntryThatRestoreHasOmitted(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2import-1", `has \["egg"\], expected`, func(t *testing.T) {
-		f := misfiledFixture{erasureFixture: erasureFixture{testCluster: newNamedCluster(t, "first")}}
-		f.eraser = f.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
-		f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,2"))
-		f.addClientAllergy(2, "egg")
-		f.earlier = f.beginBackup().Finish()
-		f.movePatient()
-		f.erasePatient()
-		target, restorer := f.newRestorer(t)
-		if _, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{}); !errors.Is(err, backup.ErrMarkedLists) {
-			t.Fatalf("error = %v, expected ErrMarkedLists", err)
-		}
-		target.importAndConfirm(target.addPatientMap(target.newImport("north", misfiledLines...).markComplete(), "7,2"))
-		target.checkCodes(formatKey(2), "egg", "secret-1")
-	})
-}
 
 func TestKnownBugMemberWhoJoinsInACompleteExportOfPatientsHasEmptyLists(t *testing.T) {
 	knownbug.ExpectFailure(t, "s2import-2", symptomEmptyAnswer, func(t *testing.T) {
@@ -134,21 +104,6 @@ func TestKnownBugLowerVersionIDReturnsADeletedResource(t *testing.T) {
 		c.addDeletions(&deletion, "a")
 		c.checkConflicts(deletion)
 		c.checkConflicts(c.newImport("north", formatVersion("2")), unordered)
-	})
-}
-
-func TestKnownBugUnbindMakesTheListsOfOtherSourcesUnrestorable(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2import-11", `has \[\], expected \["latex"\]`, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
-		c.checkConflicts(c.addPatientMap(c.newImport("north", formatPatient(7, "A", 1940)), "7,0"))
-		saved := c.beginBackup().Finish()
-		_, err := c.unbindPatientOfNorth("7")
-		requireNoError(t, err)
-		c.Memory.EditValue(formatKey(0), true, func([]byte) []byte { return []byte(`{"resourceType":"Bundle","type":"collection"}`) })
-		_, err = c.Restore(t.Context(), saved, backup.RestoreOptions{Overwrite: true, Keys: []string{formatKey(0)}})
-		t.Logf("restore: error %v", err)
-		c.checkCodes(formatKey(0), "latex")
 	})
 }
 

@@ -82,6 +82,7 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 		savedReassignments: map[string]int64{},
 		erasedRows:         map[string][]erasedRows{},
 		savedMembers:       map[string][]savedMember{},
+		savedListTypes:     map[chartMember]envelope.ListTypes{},
 	}
 	if err := guard.checkUnfinishedBindingChanges(ctx); err != nil {
 		return guard, err
@@ -111,8 +112,10 @@ type ledgerGuard struct {
 	erasedRows   map[string][]erasedRows // by the key of a list of the backup; see addErasedLists
 	filteredKeys sync.Map                // has the keys for which RemoveErasedEntries has removed those
 
+	savedListTypes map[chartMember]envelope.ListTypes // of the backup's lists with a row of that patient; empty without Overwrite
+
 	savedMembers    map[string][]savedMember // by chart ID; empty without Overwrite
-	boundCharts     sync.Map                 // has a *boundCharts for the key of each ledger shard that hasLeftChart has read
+	boundCharts     sync.Map                 // has a *boundCharts for the key of each ledger shard that readBinding has read
 	occupancyChecks sync.Map                 // has the memoized call of hasOwnEntries for each chart ID
 
 	evidenceMutex sync.Mutex

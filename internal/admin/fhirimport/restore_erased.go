@@ -59,7 +59,11 @@ func (s *ledgerGuard) RemoveErasedEntries(list envelope.Plaintext) (_ envelope.P
 		}
 	}
 	s.filteredKeys.Store(list.Key, true)
+	s.hasSkippedList.Store(true)
 	marks := provenance.Decode(list)
+	for _, erased := range s.erasedRows[list.Key] {
+		marks.SetMark(erased.source, 0) // Otherwise the merge takes each removed entry for a client's deletion.
+	}
 	list.Value = bundle.Encode()
 	marks.SetIncomplete(provenance.RestoreOwner, true)
 	return marks.AttachTo(list), true

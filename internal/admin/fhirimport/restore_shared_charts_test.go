@@ -92,3 +92,57 @@ func TestRestoreReturnsTheListsOfAChartWhoseReassignmentWasUndone(t *testing.T) 
 	c.restoreBackups(backup.RestoreOptions{}, saved)
 	c.CheckLists("latex peanut")
 }
+
+// s2import-1
+func TestImportReportsAnEntryThatRestoreHasOmitted(t *testing.T) {
+	t.Parallel()
+	f := misfiledFixture{erasureFixture: erasureFixture{testCluster: newNamedCluster(t, "first")}}
+	f.eraser = f.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,2"))
+	f.addClientAllergy(2, "egg")
+	f.earlier = f.beginBackup().Finish()
+	f.movePatient()
+	f.erasePatient()
+	target, restorer := f.newRestorer(t)
+	if _, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{}); !errors.Is(err, backup.ErrMarkedLists) {
+		t.Fatalf("error = %v, expected ErrMarkedLists", err)
+	}
+	next := target.addPatientMap(target.newImport("north", misfiledLines...).markComplete(), "7,2")
+	runImport := func(resolution merge.Resolution, reason merge.Reason, conflicts []merge.Conflict) []merge.Conflict {
+		conflicts = slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool { return conflict.Reason != reason })
+		_, remaining, err := target.runImport(t.Context(), next.resolveConflicts(resolution, conflicts...))
+		requireNoError(t, err)
+		return remaining
+	}
+	conflicts := runImport(merge.ConfirmIdentity, merge.ReasonIdentity, nil)
+	target.checkCodes(formatKey(2), "egg")
+	conflicts = runImport(merge.ConfirmIdentity, merge.ReasonIdentity, conflicts)
+	_, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{KeepsStored: true, Keys: []string{formatKey(2)}})
+	requireNoError(t, err)
+	target.checkIncompleteMark(formatKey(2), true)
+	runImport(merge.TakeSource, merge.ReasonUnknownHistory, conflicts)
+	target.checkCodes(formatKey(2), "egg", "secret-1")
+	target.checkIncompleteMark(formatKey(2), false)
+}
+
+// s2import-11
+func TestOverwriteSkipsOnlyTheListsOfThePatientThatHasLeftASharedChart(t *testing.T) {
+	t.Parallel()
+	for _, hasSharedList := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
+		lines, expectedCodes := []string{formatPatient(7, "A", 1940)}, []string{"latex"}
+		if hasSharedList {
+			lines, expectedCodes = append(lines, formatAllergy("b", 7, "soy")), nil
+		}
+		c.checkConflicts(c.addPatientMap(c.newImport("north", lines...), "7,0"))
+		saved := c.beginBackup().Finish()
+		_, err := c.unbindPatientOfNorth("7")
+		requireNoError(t, err)
+		c.Memory.EditValue(formatKey(0), true, func([]byte) []byte { return []byte(`{"resourceType":"Bundle"}`) })
+		c.overwriteUnlessOtherPerson(saved, formatKey(0))
+		c.checkCodes(formatKey(0), expectedCodes...)
+		c.overwriteUnlessOtherPerson(saved, patientKey)
+		c.checkCodes(patientKey, "A")
+	}
+}

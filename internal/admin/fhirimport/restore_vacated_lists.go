@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"sync"
 
@@ -18,7 +19,7 @@ import (
 // This file keeps a restore from combining the states of a chart from before and after a patient has left it.
 // See journal/vacated-lists.md.
 
-// addSavedMembers notes the bindings of saved if that is a ledger shard of the backup.
+// addSavedMembers notes the bindings and the lists of each patient in saved if that is a ledger shard of the backup.
 func (s *ledgerGuard) addSavedMembers(saved envelope.Plaintext) {
 	if !s.Overwrite || !isLedgerShardKey(saved.Key) {
 		return
@@ -31,6 +32,18 @@ func (s *ledgerGuard) addSavedMembers(saved envelope.Plaintext) {
 			s.savedMembers[binding.ChartID] = append(s.savedMembers[binding.ChartID], member)
 		}
 	}
+	for key, ledger := range shard.Ledgers {
+		for _, row := range ledger.ListPatientRows(key, false) {
+			owner := chartMember{identity.MemberID{Source: source, Patient: row.Patient}, row.ChartID}
+			s.savedListTypes[owner] = chart.AddListType(s.savedListTypes[owner], path.Base(key))
+		}
+	}
+}
+
+// chartMember is a patient in a chart. Patient is 0 for the rows that name no patient.
+type chartMember struct {
+	identity.MemberID
+	chartID string
 }
 
 // savedMember is a patient that the backup binds to a chart.
@@ -62,7 +75,43 @@ func (s *ledgerGuard) hasOtherOccupant(ctx context.Context, key string) (bool, e
 	if err != nil {
 		s.occupancyChecks.Delete(chartID)
 	}
-	return isOccupied, err
+	if !isOccupied || err != nil {
+		return false, err
+	}
+	isUnaffected, err := s.isListOfRemainingMember(ctx, key)
+	return !isUnaffected && err == nil, err
+}
+
+// isListOfRemainingMember reports whether the backup's list with key provably has no entry of a patient that has left
+// its chart, and another patient of the backup is still bound to that chart, with its source's entry in the Patient record.
+func (s *ledgerGuard) isListOfRemainingMember(ctx context.Context, key string) (hasRemainingMember bool, err error) {
+	chartID := chart.ParsePatientID(key)
+	patient, err := s.store.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
+	if err != nil {
+		return false, err
+	}
+	patientSources := newSourceMarks(patient.Value)
+	for _, member := range s.savedMembers[chartID] {
+		boundChartID, _, err := s.readBinding(ctx, member.MemberID)
+		switch {
+		case err != nil:
+			return false, err
+		case boundChartID == chartID:
+			hasRemainingMember = hasRemainingMember || patientSources.IsIncomplete(member.Source)
+		case s.mayHaveSavedEntry(member.MemberID, key):
+			return false, nil
+		}
+	}
+	return hasRemainingMember, nil
+}
+
+// mayHaveSavedEntry reports whether the backup's list with key may have an entry of the patient id.
+func (s *ledgerGuard) mayHaveSavedEntry(id identity.MemberID, key string) bool {
+	hasRow := func(owner identity.MemberID) bool {
+		return chart.HasListType(s.savedListTypes[chartMember{owner, chart.ParsePatientID(key)}], path.Base(key))
+	}
+	isTracked := s.isConsistent(id.Source) && !chart.IsPatientKey(key) && slices.Contains(chart.ResourceTypes, path.Base(key))
+	return !isTracked || hasRow(id) || hasRow(identity.MemberID{Source: id.Source})
 }
 
 // isVacatedForClient reports whether import has vacated a list in the chart of key since the backup, and a client has stored
@@ -121,6 +170,12 @@ func (s *ledgerGuard) hasFormerMember(ctx context.Context, chartID string) (hasL
 }
 
 func (s *ledgerGuard) hasLeftChart(ctx context.Context, member savedMember, chartID string) (bool, error) {
+	boundChartID, runID, err := s.readBinding(ctx, member.MemberID)
+	return err == nil && runID > member.shardRunID && boundChartID != chartID, err
+}
+
+// readBinding returns the chart that the cluster binds member to, or "", and the RunID of that ledger shard.
+func (s *ledgerGuard) readBinding(ctx context.Context, member identity.MemberID) (chartID string, runID int64, _ error) {
 	key := formatShardKey(member.Source, plan.GetPatientShard(member.Patient))
 	cached, _ := s.boundCharts.LoadOrStore(key, &boundCharts{})
 	cache := cached.(*boundCharts)
@@ -129,7 +184,7 @@ func (s *ledgerGuard) hasLeftChart(ctx context.Context, member savedMember, char
 	if cache.chartIDs == nil {
 		record, _, err := readStateRecord(ctx, s.store, key)
 		if err != nil {
-			return false, err
+			return "", 0, err
 		}
 		stored, _, _ := bulk.DecodeState[ledgerShard](record.Plaintext) // a damaged shard must not stop its own repair
 		cache.runID = stored.RunID
@@ -138,7 +193,7 @@ func (s *ledgerGuard) hasLeftChart(ctx context.Context, member savedMember, char
 			cache.chartIDs[patient] = binding.ChartID
 		}
 	}
-	return cache.runID > member.shardRunID && cache.chartIDs[member.Patient] != chartID, nil
+	return cache.chartIDs[member.Patient], cache.runID, nil
 }
 
 // findFirstPatients calls addJoinedSources for each chart that has an emptied list in the backup, but no Patient record.
