@@ -617,6 +617,16 @@ The same reader read the removed and changed lines of the tests, the harness and
 | `TestTypeThatTheServerMayNotSupportKeepsItsEntriesAndItsPeriod` | One export must first be refused. | Stricter |
 | The operator's model | Unchanged | **It is outdated beyond CI's 60 seeds.** Seed 64 gets `both-changed` for a prescription whose Medication is of unknown order. The manual says so, and the prescription has the right copy. |
 
+### After that range
+
+The author of the first change read the other two, but nobody has read the first.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTypeThatTheServerMayNotSupportKeepsItsEntriesAndItsPeriod` | Its first case requires a refusal, and then goes on with `--allow-gap`. | Not reviewed. No assertion was removed. |
+| The expected failure of s2import-1 | Its successor requires a mark until `--take-source`, and then the entry, instead of the entry at once. | Accepted. The list is never served without the entry. |
+| The expected failure of s2import-11 | Its successor has the same steps, and two more cases. | Stricter |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:

@@ -158,3 +158,12 @@ The last nine are `first-committed`, `exclusive-cursor`, `skipped-epoch-is-ignor
 Most bursts fill no page, because their writers time out or have to take turns. Giving them one common Query did not catch that mutation sooner, and was discarded.
 
 The script of `bulk-copy-settles-for-lying-listings` had stopped failing. The mutation now has its own, in which the first listings decide every record but show no stable version.
+
+## The fixes since release 0.6.0
+
+| Commit | First seed | Seeds | Violations |
+|---|---|---|---|
+| d8e55802 | 720000000 | 40,000 | 0 |
+| 48786a19, with the stamps, the traces of missed writes and the new leases | 770000000 | 20,000 | 0 |
+
+One seed with `--small-tables`, 610422195, is reported as a violation because of a fault of the checker (checker-3).

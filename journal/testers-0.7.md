@@ -43,6 +43,16 @@ Copies of the eight with a changed step pass. The scripts of archive-2, archive-
 
 At b7cc98aa, 154 of 163 controls passed. Those of core-6, fhir-15, fhir-16, restore-13 and review-5 fail for the reasons above, and those of reports-4, -9, -10 and -14 need `--complete` for their first import.
 
+At c8ba65f8, 148 of 163 scripts passed unchanged. regressions-2 and user-16 now pass. The others are those of the table, and these:
+
+| Scripts | Why they do not pass |
+|---|---|
+| cluster-9 | It needs `cluster apply --stopped`. A copy with that flag passes. |
+| reports-4, -9, -10, -14 | Their first import needs `--complete`. Copies of all but reports-10 pass; that one has none. |
+| user-4 | Import now blocks the wrong map of its set-up. It has no adapted copy. |
+
+The earlier copies were not run again at that commit.
+
 ## Untried leads
 
 - **Revocation and membership:** wiped servers may satisfy an archive's request for the list. A liar that has just joined may block `cluster apply`.
