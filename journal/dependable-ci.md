@@ -29,11 +29,14 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | d8e55802 | None, on the CI's own machine | Passed in 23 minutes |
 | e43c5656 | 50 to 150 | **Failed** under the race detector, in `TestVersionThatIsPendingOnEveryMemberIsCommitted` |
 | 6a615427 | 40 to 100 | **Failed** in `TestReconcileFindsAMapThatOnlyANewServerHas` |
+| c8ba65f8 | 30 to 190 | **Failed** under the race detector, in the tests of import |
 
 In the first failure one of nine servers kept the version pending. The test had switched anti-entropy off, and required the sweep of lost Commits to reach every member, although its read skips a slow one.
 With one server paused during the sweep, that server lacked the Commit in 12 of 12 runs, and an agent with anti-entropy then gave it the Commit in all 12. The test now checks both steps.
 
 In the second, the servers' logs show the forked epoch arriving out of the test's order. An agent that still polled the removed server had spread its map, so the command rightly gave the plain error of a fork.
 The test now stops the agents while it sends the two maps.
+
+The third was one data race in a test's hook: `runBeforeWrite` cleared `InterceptWrite` while other workers read it. The hook now sets an atomic flag.
 
 CI has no `promtool`. With Debian's, version 2.42, `alerts_test.yml` passed at d8e55802.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,9 +24,9 @@ import (
 
 // runBeforeWrite calls step once, just before the next conditional write of key. An error of step prevents the write.
 func (c *testCluster) runBeforeWrite(key string, step func(write func() error) error) {
+	var hasRun atomic.Bool // Other workers read InterceptWrite meanwhile.
 	c.Memory.InterceptWrite = func(writtenKey string, write func() error) error {
-		if writtenKey == key {
-			c.Memory.InterceptWrite = nil
+		if writtenKey == key && !hasRun.Swap(true) {
 			if err := step(write); err != nil {
 				return err
 			}
