@@ -30,6 +30,9 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | e43c5656 | 50 to 150 | **Failed** under the race detector, in `TestVersionThatIsPendingOnEveryMemberIsCommitted` |
 | 6a615427 | 40 to 100 | **Failed** in `TestReconcileFindsAMapThatOnlyANewServerHas` |
 | c8ba65f8 | 30 to 190 | **Failed** under the race detector, in the tests of import |
+| 7bf8c2a5 | None | Stopped after its step `go test` had passed, to fix that race |
+| 5085f192 | None | Passed in 25 minutes |
+| 5085f192 | None, on the CI's own machine | Passed in 23 minutes |
 
 In the first failure one of nine servers kept the version pending. The test had switched anti-entropy off, and required the sweep of lost Commits to reach every member, although its read skips a slow one.
 With one server paused during the sweep, that server lacked the Commit in 12 of 12 runs, and an agent with anti-entropy then gave it the Commit in all 12. The test now checks both steps.

@@ -86,7 +86,7 @@ After an interruption, run the command again.`,
 		if err != nil {
 			return err
 		}
-		return a.applyChange(stoppedIDs, func() ([]cluster.Server, error) { return target, nil })
+		return a.applyChange(stoppedIDs, false, func() ([]cluster.Server, error) { return target, nil })
 	})
 	command.Flags().StringSliceVar(&stoppedIDs, "stopped", nil,
 		"`IDS` of servers whose hosts are permanently off: revoked ones, and the former hosts of those that moved without their data")
@@ -131,7 +131,7 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err := printRevocationReport(a.command.OutOrStdout(), report); err != nil {
 		return err
 	}
-	err = a.applyChange(nil, func() ([]cluster.Server, error) {
+	err = a.applyChange(nil, true, func() ([]cluster.Server, error) {
 		if servers == nil {
 			// The servers of an old map would undo the changes since.
 			if err := membership.ConfirmMap(a); err != nil {
@@ -213,7 +213,8 @@ func (a *administration) lockChanges() (authority *pki.Authority, unlock func() 
 }
 
 // applyChange calls getTarget under the lock, with the latest map installed.
-func (a *administration) applyChange(stoppedIDs []string, getTarget func() ([]cluster.Server, error)) error {
+// An urgent change reports a missing choice for a removed site at its end, and any other refuses to start.
+func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarget func() ([]cluster.Server, error)) error {
 	authority, unlock, err := a.lockChanges()
 	if err != nil {
 		return err
@@ -237,6 +238,13 @@ func (a *administration) applyChange(stoppedIDs []string, getTarget func() ([]cl
 	if err := plan.writeText(a.command.OutOrStdout()); err != nil {
 		return err
 	}
+	choiceErr := plan.RemovedSites.CheckChoices()
+	if choiceErr != nil && !isUrgent {
+		if err := membership.ConfirmMap(a); errors.Is(err, cluster.ErrFork) { // Its end undoes the removal.
+			return err
+		}
+		return choiceErr
+	}
 	if err := issuer.SaveSiteRemoval(plan.RemovedSites); err != nil {
 		return err
 	}
@@ -249,7 +257,7 @@ func (a *administration) applyChange(stoppedIDs []string, getTarget func() ([]cl
 	if err != nil && !errors.Is(err, membership.ErrFaultyMembers) {
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}
-	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites)); err != nil {
+	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites), choiceErr); err != nil {
 		return err
 	}
 	return waitUntilServing(a.command, serviceTimeout)

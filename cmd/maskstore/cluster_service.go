@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,6 +62,7 @@ the cluster answers nothing for a few seconds. If all servers have one map, noth
 	}, runReconcile)
 	command.Flags().String("inventory", "", "also ask the new servers in this CSV `FILE` for their maps")
 	command.Flags().String("other-secrets", "", "add the value keys in the other copy's secrets `FILE` to this copy's")
+	command.Flags().String("newer-key", "", "the `ID` of the newest active value key, if both copies have added keys")
 	return command
 }
 
@@ -72,15 +72,18 @@ func (a *administration) addOtherValueKeys() error {
 	if !flag.Changed {
 		return nil
 	}
-	text, err := os.ReadFile(flag.Value.String())
+	var newerID envelope.KeyID
+	if newer := a.command.Flag("newer-key"); newer.Changed {
+		if err := newerID.UnmarshalText([]byte(newer.Value.String())); err != nil {
+			return newUsageError("--newer-key %q: %w", newer.Value, err)
+		}
+	}
+	other, err := envelope.LoadSecrets(flag.Value.String())
 	if err != nil {
 		return err
 	}
-	keyring, err := a.configuration.LoadKeyring(a.Store().Map())
+	err = envelope.UpdateSecrets(a.configuration.SecretsFile, func(own *envelope.Secrets) error { return own.MergeForkedValueKeys(other, newerID) })
 	if err != nil {
-		return err
-	}
-	if err := keyring.AddValueKeys(text); err != nil {
 		return fmt.Errorf("add the value keys of %s: %w", flag.Value, err)
 	}
 	return nil

@@ -251,6 +251,11 @@ func (m *Map) GetFirstRecordID(partition uint32) (record wire.RecordID) {
 // pseudorandom for each partition. The caller must not modify the result.
 func (m *Map) GetGroup(partition uint32) []uint16 { return m.placement.getGroup(partition) }
 
+// GetSourceIntersectionSize returns the size from which a set of members has a correct one among the sources of every catch-up.
+func (m *Map) GetSourceIntersectionSize() int {
+	return m.GroupSize - m.Thresholds().Exclusion + m.Faults + 1
+}
+
 // CountMembers returns how many members of partition are set in isSelected, which is parallel to Servers.
 func (m *Map) CountMembers(partition uint32, isSelected []bool) int {
 	return CountSelected(m.GetGroup(partition), isSelected)

@@ -51,7 +51,7 @@ func (s *Secrets) hasValueKeysOf(other *Secrets) bool {
 }
 
 // mergeValueKeys replaces ValueKeys with the keys of both files, each of which has the oldest key first.
-// Only where neither file orders two keys do their creation times decide.
+// Where neither file orders two keys, the delivered one is the newer.
 func (s *Secrets) mergeValueKeys(delivered *Secrets) error {
 	if delivered.RecordIDSecret != s.RecordIDSecret {
 		return errors.New("the delivered secrets have another record_id_secret")
@@ -61,16 +61,32 @@ func (s *Secrets) mergeValueKeys(delivered *Secrets) error {
 	for _, key := range s.ValueKeys {
 		index := slices.IndexFunc(merged, func(other ValueKey) bool { return other.ID == key.ID })
 		if index < 0 {
-			isLater := func(other ValueKey) bool { return s.hasValueKey(other.ID) || other.CreatedAt.After(key.CreatedAt) }
-			for index = nextIndex; index < len(merged) && !isLater(merged[index]); {
-				index++
-			}
+			index = nextIndex
 			merged = slices.Insert(merged, index, key)
 		}
 		nextIndex = max(nextIndex, index+1)
 	}
 	s.ValueKeys = merged
 	return nil
+}
+
+// MergeForkedValueKeys adds the value keys of another copy of the administrator's file. If each copy has keys that the other lacks,
+// only their hosts' clocks order them, so newerID must name one of those keys. The keys of its copy become the newer ones.
+func (s *Secrets) MergeForkedValueKeys(other *Secrets, newerID KeyID) error {
+	if other.RecordIDSecret != s.RecordIDSecret || s.hasValueKeysOf(other) || other.hasValueKeysOf(s) {
+		return s.mergeValueKeys(other)
+	}
+	if s.hasValueKey(newerID) == other.hasValueKey(newerID) {
+		return fmt.Errorf("this copy has added the keys %s, and the other %s; name the newest active one of those in --newer-key",
+			slices.DeleteFunc(s.ListValueKeyIDs(), other.hasValueKey), slices.DeleteFunc(other.ListValueKeyIDs(), s.hasValueKey))
+	}
+	if other.hasValueKey(newerID) {
+		return s.mergeValueKeys(other)
+	}
+	merged := *other
+	err := merged.mergeValueKeys(s)
+	s.ValueKeys = merged.ValueKeys
+	return err
 }
 
 // UpdateSecrets applies change to the secrets file at path, and replaces it atomically.

@@ -7,30 +7,34 @@ import (
 )
 
 // s2ops-13
-func TestMergeOrdersTheNewKeysOfTwoFilesByCreationTime(t *testing.T) {
-	// Each number is a key's creation time in hours. The key of hour 10 is in both files.
-	for _, c := range []struct{ own, delivered, expected []int }{
-		{[]int{10, 11}, []int{10, 12}, []int{10, 11, 12}},
-		{[]int{10, 12}, []int{10, 11}, []int{10, 11, 12}},
-		{[]int{10, 11, 13}, []int{10, 12, 14}, []int{10, 11, 12, 13, 14}},
-		{[]int{10, 11, 12}, []int{10, 11}, []int{10, 11, 12}},
-		// A clock that has stepped back does not change the order within a file.
-		{[]int{10, 5, 4}, []int{10, 3, 2}, []int{10, 3, 2, 5, 4}},
-		{[]int{10, 1}, []int{10, 3, 2}, []int{10, 1, 3, 2}},
+func TestNoClockOrdersTheNewKeysOfTwoFiles(t *testing.T) {
+	// Each number is a key's ID and its creation time in hours. Key 10 is in both files.
+	for _, c := range []struct {
+		own, other []byte
+		newerID    byte
+		expected   []byte // nil for a refusal
+	}{
+		{[]byte{10, 11}, []byte{10, 12}, 0, nil},
+		{[]byte{10, 11}, []byte{10, 12}, 10, nil},
+		{[]byte{10, 11}, []byte{10, 12}, 12, []byte{10, 11, 12}},
+		{[]byte{10, 11}, []byte{10, 12}, 11, []byte{10, 12, 11}},
+		{[]byte{10, 12}, []byte{10, 11}, 11, []byte{10, 12, 11}},
+		{[]byte{10, 11, 13}, []byte{10, 12, 14}, 11, []byte{10, 12, 14, 11, 13}},
+		{[]byte{10, 5, 4}, []byte{10, 3, 2}, 2, []byte{10, 5, 4, 3, 2}},
+		{[]byte{10, 12, 11}, []byte{10, 12}, 0, []byte{10, 12, 11}},
+		{[]byte{10}, []byte{10, 3, 2}, 0, []byte{10, 3, 2}},
 	} {
-		newSecrets := func(hours []int) *Secrets {
+		newSecrets := func(ids []byte) *Secrets {
 			secrets := &Secrets{}
-			for _, hour := range hours {
-				secrets.ValueKeys = append(secrets.ValueKeys, ValueKey{ID: KeyID{byte(hour)}, CreatedAt: time.Unix(int64(hour)*3600, 0)})
+			for _, id := range ids {
+				secrets.ValueKeys = append(secrets.ValueKeys, ValueKey{ID: KeyID{id}, CreatedAt: time.Unix(int64(id)*3600, 0)})
 			}
 			return secrets
 		}
 		merged := newSecrets(c.own)
-		if err := merged.mergeValueKeys(newSecrets(c.delivered)); err != nil {
-			t.Fatal(err)
-		}
-		if actual, expected := merged.ListValueKeyIDs(), newSecrets(c.expected).ListValueKeyIDs(); !slices.Equal(actual, expected) {
-			t.Errorf("the merge of %v and %v has the keys %v, expected %v", c.own, c.delivered, actual, expected)
+		err := merged.MergeForkedValueKeys(newSecrets(c.other), KeyID{c.newerID})
+		if (err != nil) != (c.expected == nil) || err == nil && !slices.Equal(merged.ListValueKeyIDs(), newSecrets(c.expected).ListValueKeyIDs()) {
+			t.Errorf("the merge of %+v has the keys %v and the error %v", c, merged.ListValueKeyIDs(), err)
 		}
 	}
 }

@@ -7,4 +7,4 @@
 - **Cause:** `SaveSiteRemoval` replaces the saved choice before the undo has signed a map. `PlanSiteRemoval` then finds East in the map's history, and takes the missing choice for consent.
 - **Fix:** That attempt is undone, because a permanent revocation is worse than a missing one that the administrator can make.
 - **Test:** `TestRefusedUndoKeepsTheChoiceToKeepClients` in internal/admin/provision.
-- **Cost:** resumed-removal is open again.
+- **Cost:** resumed-removal was open again, until a refusal fixed it.

@@ -12,6 +12,7 @@ import (
 // The checksums of the records cannot show that a branch names the former copy of a leaf, and bbolt follows
 // a cycle until the stack overflows. It has no access to a branch's children, so this file decodes those.
 const (
+	metaPageCount      = 2
 	pageHeaderBytes    = 16
 	branchElementBytes = 16
 	// childOffset is the position of the page ID in a branch element.
@@ -26,7 +27,7 @@ type pageChecker struct {
 	isVisited   []bool // by page ID
 }
 
-// checkPages returns an error unless the pages of the index form a tree, of which no page is free.
+// checkPages returns an error unless the pages of the index form a tree, and the free list names all the others.
 func checkPages(database *bbolt.DB) error {
 	file, err := os.Open(database.Path())
 	if err != nil {
@@ -41,10 +42,40 @@ func checkPages(database *bbolt.DB) error {
 		}
 		// A small bucket has no page of its own.
 		if bucket := transaction.Bucket(bucketName); bucket != nil && bucket.Root() != 0 {
-			return c.checkSubtree(uint64(bucket.Root()))
+			if err := c.checkSubtree(uint64(bucket.Root())); err != nil {
+				return err
+			}
 		}
-		return nil
+		return c.checkFreeList(database.Stats().FreePageN)
 	})
+}
+
+// checkFreeList follows the trees. A commit allocates the pages that the list names, and frees those that it occupies.
+func (c pageChecker) checkFreeList(listedCount int) error {
+	freeCount, listCount := 0, 0
+	for pageID := metaPageCount; pageID < len(c.isVisited); pageID++ {
+		if c.isVisited[pageID] {
+			continue
+		}
+		page, err := c.transaction.Page(pageID)
+		switch {
+		case err != nil:
+			return err
+		case page.Type == "free":
+			freeCount++
+		case page.Type == "freelist":
+			listCount++
+			if _, _, err := c.visitPage(uint64(pageID)); err != nil {
+				return err
+			}
+		default:
+			return fmt.Errorf("page %d has the type %s, but is in no tree", pageID, page.Type)
+		}
+	}
+	if listCount != 1 || freeCount != listedCount {
+		return fmt.Errorf("the index has %d free lists and %d free pages, expected 1 and %d", listCount, freeCount, listedCount)
+	}
+	return nil
 }
 
 func (c pageChecker) checkSubtree(pageID uint64) error {

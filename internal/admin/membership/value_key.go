@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 )
 
@@ -25,7 +27,7 @@ func PublishValueKey(env remote.Environment, signingKey ed25519.PrivateKey, keyI
 			return err
 		}
 		if c.current = env.Store().Map(); bytes.Equal(c.current.ValueKeyID, keyID) {
-			return nil
+			return c.retryContact(c.requireMapBesideData)
 		}
 		if !c.current.IsActivated() {
 			return cluster.ErrNotActivated
@@ -39,4 +41,25 @@ func PublishValueKey(env remote.Environment, signingKey ed25519.PrivateKey, keyI
 			return err
 		}
 	}
+}
+
+// requireMapBesideData returns an error unless every catch-up will get the current map. A server that has stored it
+// in an empty directory returns to an earlier map with its volume.
+func (c *change) requireMapBesideData() error {
+	hasStored := make([]bool, len(c.current.Servers))
+	c.replicator.RunFanOut(remote.FanOut{
+		Servers:    c.current.Servers,
+		GetRequest: func(int) *wire.Request { return &wire.Request{Kind: wire.KindStatus, Map: c.current.ID()} },
+		HandleReply: func(index int, reply *wire.Reply) {
+			hasStored[index] = reply != nil && reply.Map.Epoch >= c.current.Epoch && !reply.Control.Server.HasEmptyDirectory()
+		},
+	})
+	expectedCount := min(c.current.GetSourceIntersectionSize(), c.current.Thresholds().WriteQuorum)
+	for partition := range uint32(c.current.PartitionCount) {
+		if count := c.current.CountMembers(partition, hasStored); count < expectedCount && c.current.IsActivated() {
+			return fmt.Errorf("%d members of partition %d have stored epoch %d beside their records, expected at least %d; "+
+				"mount the volumes of the others, or run recover, and then run the command again", count, partition, c.current.Epoch, expectedCount)
+		}
+	}
+	return nil
 }

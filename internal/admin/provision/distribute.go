@@ -81,8 +81,7 @@ func (r exchangeRound) rejectEmptyDirectories() {
 		}
 		return result.err
 	}
-	requiredCount := r.clusterMap.GroupSize - r.clusterMap.Thresholds().Exclusion + r.clusterMap.Faults + 1
-	if r.clusterMap.IsActivated() && r.requireMembers(requiredCount, getError) != nil {
+	if r.clusterMap.IsActivated() && r.requireMembers(r.clusterMap.GetSourceIntersectionSize(), getError) != nil {
 		for index, result := range r.results {
 			r.results[index].err = getError(result)
 		}
@@ -273,7 +272,7 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	result.stateErr = result.err
 	if report := status.Control.Server; result.err == nil && report.ActiveCount == 0 && report.RecordCount == 0 {
 		result.stateErr = errEmptyServer
-		result.hasEmptyDirectory = report.RecoveringCount == 0 && report.IncompleteCount > 0
+		result.hasEmptyDirectory = report.HasEmptyDirectory()
 	}
 	if missingCount := offered.CountMissing(result.revocations); result.err == nil && missingCount > 0 {
 		result.err = fmt.Errorf("the server's list, version %d, lacks %d entries", result.revocations.GetVersion(), missingCount)

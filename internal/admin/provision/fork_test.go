@@ -66,7 +66,12 @@ func TestReconcileTakesTheValueKeysOfTheOtherCopy(t *testing.T) {
 	c.startProcesses(c.RepairAgents...)
 
 	c.expectText(c.runFailingCommand(1, "cluster", "reconcile"), "--other-secrets")
-	c.runCommand(0, "cluster", "reconcile", "--other-secrets", filepath.Join(otherDirectory, "secrets.toml"))
+	secretsFlag := "--other-secrets=" + filepath.Join(otherDirectory, "secrets.toml")
+	c.expectText(c.runFailingCommand(1, "cluster", "reconcile", secretsFlag), "--newer-key")
+	c.runCommand(0, "cluster", "reconcile", secretsFlag, "--newer-key", added.ID)
+	if _, store := c.openAdminStore(); hex.EncodeToString(store.Map().ValueKeyID) != added.ID {
+		t.Errorf("the active key is %x, expected %s", store.Map().ValueKeyID, added.ID)
+	}
 	c.expectRecord("before")
 	c.putRecord("after")
 	c.expectText(c.runCommand(0, "key", "list"), added.ID)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 // s2access-1
@@ -28,13 +27,24 @@ func TestRefusedUndoKeepsTheChoiceToKeepClients(t *testing.T) {
 	}
 }
 
-// The directory has not begun the change, or was restored during it. A refusal would be correct too.
-func TestResumedChangeRevokesTheSiteThatItHasDropped(t *testing.T) {
-	knownbug.ExpectFailure(t, "resumed-removal", "expected that the dropped site loses its clients", func(t *testing.T) {
-		f := newFixture(t)
-		f.publishReplacement("clinic")
-		if removal, err := f.PlanSiteRemoval(f.Map().Servers, nil); err == nil && len(removal.ListSitesThatLoseClients()) == 0 {
-			t.Errorf("the removal is %+v, expected that the dropped site loses its clients", removal)
+// resumed-removal: the directory has not begun the change, or was restored during it.
+func TestResumedChangeNeedsAChoiceForTheSiteThatItHasDropped(t *testing.T) {
+	f := newFixture(t)
+	former := f.publishReplacement("clinic")
+	target := f.Map().Servers
+	removal, err := f.PlanSiteRemoval(target, nil)
+	f.check(err)
+	if removal.CheckChoices() == nil || len(removal.ListSitesThatLoseClients()) > 0 {
+		t.Fatalf("the removal is %+v, expected a refusal and no revocation", removal)
+	}
+	for name, plan := range map[string]func() (SiteRemoval, error){
+		"--keep-clients": func() (SiteRemoval, error) { return f.PlanSiteRemoval(target, []string{removal[0].Site}) },
+		"an undo":        func() (SiteRemoval, error) { return f.PlanSiteRemoval(former, nil) },
+	} {
+		chosen, err := plan()
+		f.check(err)
+		if err := chosen.CheckChoices(); err != nil {
+			t.Errorf("%s gets the error %q, expected none", name, err)
 		}
-	})
+	}
 }

@@ -42,6 +42,8 @@ type RemovedSite struct {
 	// WillLoseUnknownClients applies to a site for which this directory has only servers. It may be an old copy,
 	// so the other certificates that the site has by then are revoked. The site can return under its name.
 	WillLoseUnknownClients bool `json:"will_lose_unknown_clients"`
+	// NeedsChoice means that the unfinished change has dropped the site, and nothing here says whether its clients stay.
+	NeedsChoice bool `json:"needs_choice,omitempty"`
 }
 
 // SiteRemoval says what happens to each site that a membership change removes.
@@ -74,6 +76,15 @@ func (r SiteRemoval) ListSitesThatLoseClients() []string {
 	return r.listSites(func(site RemovedSite) bool { return site.WillBeRevoked || site.WillLoseUnknownClients })
 }
 
+// CheckChoices returns an error for each site with NeedsChoice.
+func (r SiteRemoval) CheckChoices() (err error) {
+	for _, site := range r.listSites(func(site RemovedSite) bool { return site.NeedsChoice }) {
+		err = errors.Join(err, fmt.Errorf("an interrupted change has removed site %q, and this directory has no decision about its clients; "+
+			"pass --keep-clients %[1]q if they stay, or run: maskstore cert revoke --site %[1]q", site))
+	}
+	return err
+}
+
 func (r SiteRemoval) listSites(isSelected func(RemovedSite) bool) (sites []string) {
 	for _, site := range r {
 		if isSelected(site) {
@@ -87,22 +98,15 @@ func (r SiteRemoval) listSites(isSelected func(RemovedSite) bool) (sites []strin
 // Each loses its clients, unless it is in keptSites, or got its first server in the unfinished change, whose undo must
 // restore the former state. One that has only servers, which can access no record of another host, keeps its name.
 func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (SiteRemoval, error) {
-	sites, err := i.loadRemovedSites()
+	savedSites, err := i.loadRemovedSites()
 	if err != nil {
 		return nil, err
 	}
-	establishedSites := slices.Clone(sites)
-	for _, server := range i.store.Map().GetOriginalMembership().PreviousServers {
-		establishedSites = append(establishedSites, server.Site)
-	}
-	for _, server := range i.store.Map().Membership().ListTargetServers() {
-		sites = append(sites, server.Site)
-	}
+	establishedSites := slices.Concat(savedSites, listServerSites(i.store.Map().GetOriginalMembership().PreviousServers))
+	// The choice for these sites is saved, or is this command's.
+	decidedSites := slices.Concat(savedSites, listServerSites(i.store.Map().Membership().ListTargetServers()))
+	sites, targetSites := slices.Concat(establishedSites, decidedSites), listServerSites(target)
 	slices.Sort(sites)
-	var targetSites []string
-	for _, server := range target {
-		targetSites = append(targetSites, server.Site)
-	}
 	sites = slices.DeleteFunc(slices.Compact(sites), func(site string) bool {
 		return containsSite(targetSites, site) || i.isRevokedPermanently(cluster.Server{Site: site})
 	})
@@ -131,14 +135,23 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 	}
 	var removal SiteRemoval
 	for _, site := range sites {
-		isKept := containsSite(keptSites, site) || !containsSite(establishedSites, site)
+		needsChoice := !containsSite(decidedSites, site) && !containsSite(keptSites, site)
+		isKept := needsChoice || containsSite(keptSites, site) || !containsSite(establishedSites, site)
 		removed, err := i.planRemovedSite(site, certificates, isKept)
 		if err != nil {
 			return nil, err
 		}
+		removed.NeedsChoice = needsChoice
 		removal = append(removal, removed)
 	}
 	return removal, nil
+}
+
+func listServerSites(servers []cluster.Server) (sites []string) {
+	for _, server := range servers {
+		sites = append(sites, server.Site)
+	}
+	return sites
 }
 
 func (i *Issuer) planRemovedSite(site string, certificates []Certificate, isKept bool) (RemovedSite, error) {
