@@ -59,6 +59,18 @@ func (d pinnedDirectory) Open(path string, options ...vfs.OpenOption) (vfs.File,
 }
 
 func (d pinnedDirectory) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.createFile(path, category)
+	if err != nil || !isManifestPath(path) {
+		return file, err
+	}
+	lengthFile, err := d.createFile(getLengthPath(path), category)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return manifestFile{file, lengthFile}, nil
+}
+
+func (d pinnedDirectory) createFile(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := d.verifyPath(); err != nil {
 		return nil, err
 	}
@@ -69,7 +81,14 @@ func (d pinnedDirectory) Create(path string, category vfs.DiskWriteCategory) (vf
 	return d.verifyFile(d.OpenReadWrite(path, category))
 }
 
-func (d pinnedDirectory) Remove(path string) error { return d.root.Remove(filepath.Base(path)) }
+func (d pinnedDirectory) Remove(path string) error {
+	if isManifestPath(path) {
+		if err := d.Remove(getLengthPath(path)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return d.root.Remove(filepath.Base(path))
+}
 
 func (d pinnedDirectory) Rename(oldPath, newPath string) error {
 	return d.root.Rename(filepath.Base(oldPath), filepath.Base(newPath))

@@ -53,14 +53,19 @@ func checkManifest(directory string) error {
 	if err != nil {
 		return err
 	}
-	if err := checkManifestRecords(manifest); err != nil {
+	durableBytes, isKnown := readDurableLength(description.ManifestFilename)
+	if !isKnown { // Nothing then proves that an invalid end is that of an interrupted append.
+		durableBytes = uint64(max(len(manifest), chunkHeaderBytes))
+	}
+	if err := checkManifestRecords(manifest, durableBytes); err != nil {
 		return fmt.Errorf("its file %s is damaged: %w", description.ManifestFilename, err)
 	}
 	return nil
 }
 
-// checkManifestRecords accepts an invalid record only at the end. Each record is durable before the next one is written.
-func checkManifestRecords(manifest []byte) error {
+// checkManifestRecords accepts an invalid record only at the end, and after durableBytes.
+// Each record is durable before the next one is written.
+func checkManifestRecords(manifest []byte, durableBytes uint64) error {
 	validBytes := 0
 	for validBytes < len(manifest) {
 		if remainingBytes := manifestBlockBytes - validBytes%manifestBlockBytes; remainingBytes < chunkHeaderBytes {
@@ -70,6 +75,9 @@ func checkManifestRecords(manifest []byte) error {
 		} else {
 			break
 		}
+	}
+	if uint64(validBytes) < durableBytes {
+		return fmt.Errorf("its valid records end at offset %d, expected %d", validBytes, durableBytes)
 	}
 	for offset := validBytes + 1; offset+chunkHeaderBytes <= len(manifest); offset++ {
 		if chunkType := manifest[offset+chunkTypeOffset]; chunkType != fullChunkType && chunkType != firstChunkType {

@@ -94,6 +94,7 @@ func TestInterruptedAppendToTheManifestLosesOnlyThatFlush(t *testing.T) {
 		f := newManifestFixture(t)
 		torn := slices.Concat(f.manifest[:f.lastRecordOffset+10], make([]byte, zeroCount))
 		f.check(os.WriteFile(f.manifestPath, torn, 0o600))
+		f.check(os.WriteFile(getLengthPath(f.manifestPath), encodeLength(uint64(f.lastRecordOffset)), 0o600)) // Its Sync has not returned.
 		f.expectValueCount(flushCount - 1)
 	}
 }
@@ -110,9 +111,9 @@ func TestManifestRecordsMaySpanBlocks(t *testing.T) {
 	f.check(writer.Close())
 	for offset, isDamage := range map[int]bool{100: true, 2*manifestBlockBytes + 100: true, 3*manifestBlockBytes + 1000: false} {
 		damaged := slices.Clone(manifest.Bytes())
-		f.check(checkManifestRecords(damaged))
+		f.check(checkManifestRecords(damaged, 0))
 		damaged[offset] = 0
-		if err := checkManifestRecords(damaged); (err != nil) != isDamage {
+		if err := checkManifestRecords(damaged, 0); (err != nil) != isDamage {
 			t.Errorf("with a zero at offset %d, the check returned %v", offset, err)
 		}
 	}
