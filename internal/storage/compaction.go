@@ -38,6 +38,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 	var totalBytes, liveBytes int64
 	var emptiest, purged *segment
 	now := l.getWallTime()
+	l.recheckMissedWindows(now)
 	lowestLiveShare := maxLiveShares[diskPressure]
 	for _, s := range *l.segments.Load() {
 		diskBytes, live := s.getDiskBytes(), s.liveBytes.Load()

@@ -44,6 +44,7 @@ type Log struct {
 	stagedMetadata   []byte                     // see StageMetadata
 	retainedBytes    int64                      // as last passed to Maintain
 	savedPurgeTime   time.Time                  // see savePurgeTime
+	outage           outage                     // see purgeRecheckDelays
 	syncedIndexBytes int64                      // of the head's index file
 	segments         atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.
 	manifestPosition atomic.Pointer[Position]   // the directory ID and the generation of manifest

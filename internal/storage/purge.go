@@ -20,6 +20,16 @@ const (
 	PurgeDeadline = purgePeriod + purgeWindow
 )
 
+// A server that was down releases an erased value only once repair has brought it the tombstone. So the windows that
+// it has missed in an outage of over purgeWindow stay open until the first of these delays, and count again after each.
+var purgeRecheckDelays = []time.Duration{time.Hour, 6 * time.Hour, 24 * time.Hour}
+
+// outage is the period before the log was opened.
+type outage struct {
+	startedAt, endedAt time.Time
+	recheckDelays      []time.Duration // those of purgeRecheckDelays that are yet to pass
+}
+
 // This side file has the time before which every due purge has been done.
 //
 //	format version(4) Unix time in seconds(8) checksum(4)
@@ -40,10 +50,20 @@ func (l *Log) isPurgeDue(s *segment, now time.Time) bool {
 	}
 	s.purgeCheckedAt = cmp.Or(s.purgeCheckedAt, now)
 	s.awaitsPurge = s.awaitsPurge || (s.releasedBytes.Load() > 0 && !now.IsZero() && l.hasReachedPurgeWindow(s, now))
-	if !s.awaitsPurge {
+	if !s.awaitsPurge && len(l.outage.recheckDelays) < len(purgeRecheckDelays) {
 		s.purgeCheckedAt = now
 	}
 	return s.awaitsPurge
+}
+
+// recheckMissedWindows also covers the segments to which compaction has copied values since. The caller holds manifestMutex.
+func (l *Log) recheckMissedWindows(now time.Time) {
+	o := &l.outage
+	for ; len(o.recheckDelays) > 0 && now.Sub(o.endedAt) >= o.recheckDelays[0]; o.recheckDelays = o.recheckDelays[1:] {
+		for _, s := range *l.segments.Load() {
+			s.purgeCheckedAt = o.startedAt
+		}
+	}
 }
 
 // hasReachedPurgeWindow reports whether s is in its window, or one has ended since s.purgeCheckedAt.
@@ -78,6 +98,9 @@ func (l *Log) readPurgeTime() time.Time {
 // The caller holds manifestMutex, or is Start.
 func (l *Log) savePurgeTime() {
 	earliest := l.getWallTime()
+	if len(l.outage.recheckDelays) > 0 {
+		earliest = l.outage.startedAt
+	}
 	for _, s := range *l.segments.Load() {
 		if !s.purgeCheckedAt.IsZero() && s.purgeCheckedAt.Before(earliest) {
 			earliest = s.purgeCheckedAt
@@ -110,6 +133,9 @@ func (l *Log) estimateLastPurgeCheck() {
 	}
 	for _, s := range *l.segments.Load() {
 		s.purgeCheckedAt = checkedAt
+	}
+	if now := l.getWallTime(); !checkedAt.IsZero() && now.Sub(checkedAt) > purgeWindow {
+		l.outage = outage{checkedAt, now, purgeRecheckDelays}
 	}
 }
 

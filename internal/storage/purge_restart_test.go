@@ -13,7 +13,13 @@ import (
 // runLog opens the log at now, passes it and its last entry to use, and closes it. The segments then have now as their modification time.
 func runLog(t *testing.T, directory string, now time.Time, use func(l *storage.Log, last storage.Location)) {
 	t.Helper()
-	l, err := storage.OpenLog(storage.DirectoryFS(directory), storage.Options{NewDirectoryID: 1, Now: func() time.Time { return now }})
+	runLogWithClock(t, directory, &now, use)
+}
+
+// runLogWithClock is runLog for a function that advances *now.
+func runLogWithClock(t *testing.T, directory string, now *time.Time, use func(l *storage.Log, last storage.Location)) {
+	t.Helper()
+	l, err := storage.OpenLog(storage.DirectoryFS(directory), storage.Options{NewDirectoryID: 1, Now: func() time.Time { return *now }})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +36,7 @@ func runLog(t *testing.T, directory string, now time.Time, use func(l *storage.L
 	err = errors.Join(l.Sync(), l.Close())
 	paths, globErr := filepath.Glob(filepath.Join(directory, "*.segment"))
 	for _, path := range paths {
-		err = errors.Join(err, os.Chtimes(path, now, now))
+		err = errors.Join(err, os.Chtimes(path, *now, *now))
 	}
 	if err := errors.Join(err, globErr); err != nil {
 		t.Fatal(err)
@@ -81,12 +87,14 @@ func TestPurgeThatAnOutageHasMissedStaysDueAfterARestart(t *testing.T) {
 func TestRestartRepeatsNoWindowThatFoundNothingToPurge(t *testing.T) {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	directory := writeErasedValue(t, now)
-	runLog(t, directory, now.Add(storage.PurgeDeadline), func(l *storage.Log, _ storage.Location) {
+	now = now.Add(storage.PurgeDeadline)
+	runLogWithClock(t, directory, &now, func(l *storage.Log, _ storage.Location) {
+		now = now.Add(24 * time.Hour) // Until then, a repair may release the value.
 		if err := errors.Join(l.Maintain(0), l.Maintain(0)); err != nil {
 			t.Fatal(err)
 		}
 	})
-	runLog(t, directory, now.Add(storage.PurgeDeadline), func(l *storage.Log, erased storage.Location) {
+	runLog(t, directory, now, func(l *storage.Log, erased storage.Location) {
 		if l.Release(erased); l.NeedsMaintenance() {
 			t.Error("a compaction is due before the segment's next window")
 		}
