@@ -10,15 +10,15 @@ just afterwards has refilled it, and its server has restarted before a poll. Six
 | The agent's entry | Rule | Why it is sound |
 |---|---|---|
 | Has a term, saved while its opening had a floor | An unknown directory is later if it was opened with a higher term, and has been activated since its last change. | A floor is above every term that existed at its server's start. So an earlier directory gets a higher term only by running again, and `BeforeRepair` shows a run that has not ended in an activation. |
-| Is from a file of cde44df9, which has no numbers and no terms | Unless the file lists it as replaced, the directory is later if no member of its groups has a higher term. Missing members get 10 s. Otherwise it is marked, but may be [reinstated](reinstated-directories.md). | If the directory is an earlier volume, its replacement's floor has left a higher term on a member. |
+| Is from a file of cde44df9, which has no numbers and no terms | Unless the file lists it as replaced, the directory is later if an accepted disk in its groups has no higher term, and no member has one or b+1 accepted disks have none. Missing members get 10 s. With b+1 higher terms it is marked, but may be [reinstated](reinstated-directories.md). Otherwise it waits for the administrator. | If the directory is an earlier volume, its replacement's floor has left a higher term on the members that were running. |
 | Is from such a file, and another agent has raised the directory's terms | The directory is later. | That agent has accepted it as a source, and has removed the evidence. cde44df9 accepted it too. |
 | Is from such a file, and meets another entry | It never forks. It yields to a numbered directory, unless the file lists that as replaced. | That list is the only order that the file has. The agent keeps it, so a downgrade and a second upgrade lose nothing. |
 
 The entry has the term, and not the floor: a copy of the same opening may have been advanced beyond that floor.
 The server reports the term of its opening, because another agent may have raised the current one.
 
-With an entry of cde44df9, unlisted earlier directories are accepted if every member with a higher term is silent, lying, or has lost its disk. That is case 2 of [KB9](shared-positions.md#what-remains-of-kb9).
-The twin is a file that has missed those replacements, with equal inputs. cde44df9 served both, and the case ends with the agent's first poll.
+The first design had only two results, and took the lack of an objection for a proof. So it [served snapshots beside silent members](bugs/unnumbered-entry-accepts-snapshots-of-replaced-disks.md), and let one liar get current disks marked.
+The administrator knows whether a disk was restored, so the third result is a question. Earlier directories are still accepted beside a supporter that lies or has missed the replacements. The case ends with the agent's first poll.
 Requiring all n members, as a reinstatement does, [stopped a group beside one lost disk](bugs/stale-agent-marks-intact-disks-after-the-upgrade.md).
 
 ## Options that were rejected

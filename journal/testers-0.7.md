@@ -59,7 +59,7 @@ The earlier copies were not run again at that commit.
   `reconcile` may not end a fork during a replacement of stopped servers. With five stopped and two restarted members only `recover` sets the floors, which the runbook does not say. `cluster apply` and `quarantine` may count empty directories.
 - **Writes:** a correct member with a very long pending list may be asked without end. Four editors 600 ms away raised the near ones' median from 0.44 to 4 s since 6a615427, in one load.
   The fix for lossy editors ran only in the simulator for calls with request IDs. `TestContendingEditsBesideFaultsBlockNoReads` misses its limit with 2 of 9 other seeds.
-- **Disks:** `settle` shows no trace of a missed write. Two liars may keep `status` failing. Two agents that each find one old disk late report neither. `compareGroupTerms` forgets a refutation once its witnesses are silent.
+- **Disks:** `settle` shows no trace of a missed write.
 - **History:** a flipped bit in the last record of a compacted `MANIFEST`.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
   One seed of the twin fuzzer, 9102, has an undiagnosed conflict. The operator's model is outdated at seed 64, which CI does not run.

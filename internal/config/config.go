@@ -58,6 +58,8 @@ type Repair struct {
 	// ArchiveDirectory, unless empty, makes the agent keep the records' history.
 	ArchiveDirectory     string `toml:"archive_directory,omitempty"`
 	ArchiveRetentionDays int    `toml:"archive_retention_days,omitzero"`
+	// AcceptsUnorderedDisks is the administrator's statement that no server runs on a disk that has been replaced.
+	AcceptsUnorderedDisks bool `toml:"accept_unordered_disks,omitempty"`
 }
 
 // Gateway is gateway.toml.

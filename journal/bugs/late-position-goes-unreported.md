@@ -9,4 +9,7 @@
   A position from before a `recover` that may have lost writes is no finding, because the administrator has accepted that loss.
 - **Tests:** `TestStatusFailsWhenALaterPositionShowsThatActiveDisksAreOld` in internal/repair/daemon, and internal/harness/simulation/late_positions_test.go.
 - **Cost:** The field `old_disks` in the agent's report and in `status --json`. Two liars can cause a finding, which names them.
+- **Two agents:** Each could give another disk its new ID before the other had polled it, so that neither found two. A single site's disk now keeps its ID for 3 s (`TestOldDisksThatTwoAgentsFindInAnotherOrderAreReported`).
+  Its position is not saved in that time. Agents of which none reaches both servers within those 3 s still report nothing.
+- **Two liars** can repeat the finding after each dismissal, until they are quarantined. A threshold above b would hide two real old disks, which lose a write beside two liars that stay quiet, and the replies of the named servers are equal in both runs.
 - **Rejected:** Making the disks incomplete. They may have been masked one after another by an agent without positions, and the mark would then stop a correct group.

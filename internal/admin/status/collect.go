@@ -72,6 +72,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 		agents[index].Release = found.Release
 		agents[index].ArchiveError = found.ArchiveError
 		agents[index].OldDisks = found.OldDisks
+		agents[index].UnorderedDisks = found.UnorderedDisks
 		agents[index].MissedServers = listMissedServers(found, servers)
 	}
 	report.RepairAgents = agents

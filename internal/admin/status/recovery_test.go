@@ -30,3 +30,11 @@ func TestUndecidedCountIncludesUnlistedRecords(t *testing.T) {
 	report.Undecided, report.Servers[3].UndecidedCount = make([]agent.UndecidedRecord, wire.MaxListEntryCount), 6000
 	requireFinding(t, report, "at least 6000 records are undecided", "at least 6000 undecided records; --json lists 4096,")
 }
+
+func TestUnorderedDisksAreNamedWithTheirRemedy(t *testing.T) {
+	report := newTestReport(t, nil)
+	report.Servers[3].State = StateRecovering
+	report.RepairAgents = []Agent{{ID: "repair-1", Reachable: true, UnorderedDisks: []string{report.Servers[3].ID}}}
+	requireFinding(t, report, "not active", "whether "+report.Servers[3].ID+" run on disks that have been replaced")
+	requireFinding(t, report, "not active", "accept_unordered_disks = true")
+}

@@ -102,6 +102,8 @@ type Agent struct {
 	ArchiveError string `json:"archive_error,omitempty"`
 	// OldDisks are the servers that were activated on old disks before the agent learned their later positions.
 	OldDisks []string `json:"old_disks,omitempty"`
+	// UnorderedDisks are the servers that the agent does not activate, because their directories may have been replaced.
+	UnorderedDisks []string `json:"unordered_disks,omitempty"`
 }
 
 // Certificate is a certificate that expires within pki.ExpiryWarningPeriod.

@@ -106,6 +106,11 @@ func (r *Report) writeFindings(output io.Writer) {
 		if len(agent.OldDisks) > 0 {
 			fmt.Fprintf(output, "Repair agent %s has found that %s were activated on old disks.\n", agent.ID, strings.Join(agent.OldDisks, ", "))
 		}
+		if len(agent.UnorderedDisks) > 0 {
+			fmt.Fprintf(output, "Repair agent %s cannot tell whether %s run on disks that have been replaced. "+
+				"Start every server. If none runs on a snapshot or an earlier volume, set accept_unordered_disks = true in that agent's repair.toml, and restart it.\n",
+				agent.ID, strings.Join(agent.UnorderedDisks, ", "))
+		}
 		if agent.ArchiveError != "" {
 			fmt.Fprintf(output, "Repair agent %s reports %s\n", agent.ID, agent.ArchiveError)
 		}

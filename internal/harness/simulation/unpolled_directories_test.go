@@ -143,7 +143,61 @@ func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAMissingMember(t *tes
 	}
 }
 
-// What remains of s1disk-2: a liar claims the term by which a correct member shows the disks to be old.
+// s1disk-2: the file has the position that shows the last member's disk to be old.
+func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAnOldDisk(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	old := s.servers[9]
+	takeSnapshots(old)
+	first := s.writeToAll()
+	stale := s.pollAsReleasedAgent(nil)
+	latest := s.refillWithoutPositions(first, s.servers[:8])
+	s.restartAllServers()
+	restoreSnapshots(old)
+	s.startAgent(agent.Options{Positions: stale})
+	s.requireRecovery(latest)
+}
+
+// s1disk-2
+func TestKnownDirectoriesOutvoteAHigherTerm(t *testing.T) {
+	for name, liarIndexes := range map[string][]int{"a known directory": {9}, "two unknown directories": {2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			first := s.writeToAll()
+			stale := s.pollAsReleasedAgent(nil)
+			latest := s.refillWithoutPositions(first, s.servers[:6])
+			s.restartAllServers()
+			for _, index := range liarIndexes {
+				s.servers[index].raiseTerm(1000)
+			}
+			s.startAgent(agent.Options{Positions: stale})
+			s.waitUntil("the disks serve", s.isServing(s.servers[4:9]...))
+			s.requireRead(latest)
+		})
+	}
+}
+
+// s1disk-2
+func TestConfirmationActivatesDisputedDirectories(t *testing.T) {
+	s, options := newStaleFileScript(t)
+	for _, server := range s.servers[:10] {
+		server.start()
+	}
+	s.liars[0].raiseTerm(1000)
+	waiting := s.startAgent(options)
+	s.runFor(observationTime)
+	reported := waiting.agent.GetReport().UnorderedDisks
+	s.require(slices.Contains(reported, s.servers[7].ID), "the agent has reported %v, expected %s too", reported, s.servers[7].ID)
+	waiting.stop()
+
+	options.AcceptsUnorderedDisks = true
+	confirmed := s.startAgent(options)
+	s.waitUntil("all servers are active", s.areAllServersActive)
+	s.waitForResult(s.startRead(s.addClient()))
+	reported = confirmed.agent.GetReport().UnorderedDisks
+	s.require(len(reported) == 0, "the agent still reports %v", reported)
+}
+
+// What remains of s1disk-2: a liar claims the term by which a correct member shows the disks to be old, and only b disks are known.
 func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAHigherTerm(t *testing.T) {
 	knownbug.ExpectFailure(t, "s1disk-2", "timeout until the disks serve", func(t *testing.T) {
 		s, options := newStaleFileScript(t)

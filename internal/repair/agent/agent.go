@@ -33,7 +33,7 @@ const (
 	defaultAntiEntropyInterval = 10 * time.Second
 )
 
-// Options configure an Agent. A zero field selects its default. Only Positions and PositionSigner affect safety.
+// Options configure an Agent. A zero field selects its default. Only Positions, PositionSigner and AcceptsUnorderedDisks affect safety.
 type Options struct {
 	Logger *slog.Logger
 	// PollInterval is the time between two Status requests to one server.
@@ -50,6 +50,8 @@ type Options struct {
 	Positions positions.Store
 	// PositionSigner is required with Positions.
 	PositionSigner positions.Signer
+	// AcceptsUnorderedDisks takes a directory for the later one if its groups neither support nor refute it.
+	AcceptsUnorderedDisks bool
 	// SaveOldDisks, if set, receives the servers at several sites that were activated on old disks.
 	// It must not block, and is called again until it reports that the finding is durable.
 	SaveOldDisks func(serverIDs []string) (isSaved bool)
@@ -105,7 +107,8 @@ type watch struct {
 	isDiskIntact      bool          // see isOpeningIntact
 	isRolledBack      bool          // its position has fallen without a restart
 	oldDirectoryID    uint64        // of the last old disk that was found before its activation
-	lateFindingEndsAt time.Duration // see saveLateFinding
+	foundLateAt       time.Duration // see saveLateFinding
+	lateFindingEndsAt time.Duration // likewise
 	directoryNumber   wire.DirectoryNumber
 	isNumberRequested bool
 	unordered         unorderedDirectory

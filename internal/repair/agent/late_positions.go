@@ -14,6 +14,9 @@ import (
 const (
 	// lateFindingWindow is the longest time between two findings that count as caused by one late table.
 	lateFindingWindow = time.Minute
+	// lateFindingDelay is how long an old disk at a single site keeps its ID. Every agent can poll it in that time,
+	// so that two agents do not each remove the evidence that the other needs.
+	lateFindingDelay = 3 * maxPollInterval
 	// unreadableTableRetryInterval is the time between two rounds while a server cannot read its table.
 	unreadableTableRetryInterval = time.Second
 )
@@ -52,12 +55,15 @@ func (a *Agent) saveLateFinding(server cluster.Server, own *watch, saved positio
 	if precedesRecovery || a.options.SaveOldDisks == nil {
 		return true
 	}
+	if now >= own.lateFindingEndsAt {
+		own.foundLateAt = now
+	}
 	own.lateFindingEndsAt = now + lateFindingWindow
 	found := slices.DeleteFunc(slices.Clone(clusterMap.Servers), func(other cluster.Server) bool {
 		return now >= a.getWatch(other.ID).lateFindingEndsAt
 	})
 	if !slices.ContainsFunc(found, func(other cluster.Server) bool { return other.Site != server.Site }) {
-		return true
+		return now >= own.foundLateAt+lateFindingDelay
 	}
 	var serverIDs []string
 	for _, other := range found {

@@ -22,6 +22,8 @@ type Report struct {
 	Reached []string `json:"reached,omitzero"`
 	// OldDisks holds the IDs of the servers that were activated on old disks, until the operator dismisses that.
 	OldDisks []string `json:"old_disks,omitempty"`
+	// UnorderedDisks holds the IDs of the servers whose directory may be an earlier or a later one than the agent has seen.
+	UnorderedDisks []string `json:"unordered_disks,omitempty"`
 	// ArchiveError says why the agent's archive may lack versions or values.
 	ArchiveError string `json:"archive_error,omitempty"`
 }
@@ -58,6 +60,9 @@ func (a *Agent) GetReport() Report {
 			report.Reached = append(report.Reached, server.ID)
 		}
 		if watch.status == nil {
+			if watch.unordered.isBlocked {
+				report.UnorderedDisks = append(report.UnorderedDisks, server.ID)
+			}
 			continue
 		}
 		if count := watch.backlog.countRemainingRecords(); count > 0 {

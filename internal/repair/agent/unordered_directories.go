@@ -23,9 +23,9 @@ const (
 type directoryOrder uint8
 
 const (
-	orderUnknown   directoryOrder = iota // no group has had enough answers for a catch-up
-	orderRefuted                         // a member has a higher term, or an old disk
-	orderUnrefuted                       // none has, but some members are silent or have lost their terms
+	orderUnknown   directoryOrder = iota // no accepted disk supports the directory, or up to b members dispute it
+	orderRefuted                         // more than b members have a higher term
+	orderUnrefuted                       // an accepted disk supports it, but some members are silent or have lost their terms
 	orderProven
 )
 
@@ -33,7 +33,10 @@ const (
 type unorderedDirectory struct {
 	bootID   uint64
 	order    directoryOrder
-	deadline time.Duration // unless order is orderUnknown
+	deadline time.Duration // directoryOrderTimeout after the last change of order
+	// objectorCounts has, by partition, the most members that have had a higher term in one comparison.
+	objectorCounts map[uint32]int
+	isBlocked      bool // its order is still unknown at deadline
 }
 
 // termComparison is the agent's state for compareGroupTerms.
@@ -47,19 +50,24 @@ type termComparison struct {
 func (a *Agent) orderUnknownDirectory(server cluster.Server, watch *watch, saved positions.Entry, status *wire.ControlReply) (positions.Entry, error) {
 	directory := &watch.unordered
 	if directory.bootID != status.BootID {
-		*directory = unorderedDirectory{bootID: status.BootID}
+		*directory = unorderedDirectory{bootID: status.BootID, deadline: a.env.Now() + directoryOrderTimeout, objectorCounts: map[uint32]int{}}
 	}
 	reply, err := a.Call(server, a.newNumberRequest())
-	hasTimedOut := directory.order != orderUnknown && a.env.Now() >= directory.deadline
+	hasTimedOut := a.env.Now() >= directory.deadline
+	isAcceptable := directory.order == orderUnrefuted || (directory.order == orderUnknown && a.options.AcceptsUnorderedDisks)
 	switch {
 	case err != nil:
 		return saved, err
 	case reply.Terms.BootID != status.BootID:
 		return saved, errUncheckedDisk
-	case reply.Terms.HasRaisedTerm, directory.order == orderProven, hasTimedOut && directory.order == orderUnrefuted:
+	case reply.Terms.HasRaisedTerm, directory.order == orderProven, hasTimedOut && isAcceptable:
+		directory.isBlocked = false
 		return saved.Advance(status.Position), nil
-	case hasTimedOut:
+	case hasTimedOut && directory.order == orderRefuted:
 		return saved, nil
+	case hasTimedOut && !directory.isBlocked:
+		directory.isBlocked = true
+		a.logger.Warn("a server has started with a directory that may precede the one that this agent saw before its upgrade", "server", server.ID)
 	}
 	if comparison := &a.termComparison; !comparison.isRunning && a.env.Now() >= comparison.nextAt {
 		comparison.isRunning = true
@@ -72,79 +80,78 @@ func (a *Agent) orderUnknownDirectory(server cluster.Server, watch *watch, saved
 	return saved, errUncheckedDisk
 }
 
-// groupTerms summarizes the reports of one partition.
-type groupTerms struct {
-	highestTerm  uint64
-	answerCount  int
-	witnessCount int // of checked or unordered directories that have kept their terms
-	hasOldDisk   bool
-	// unorderedTerms are those of the unordered directories.
-	unorderedTerms []uint64
-}
-
-// showsReplacement reports whether an unordered directory with term may have been replaced.
-// The volumes that were replaced last have the highest term, but then those before them lack it.
-func (g *groupTerms) showsReplacement(term uint64, maxLaggingCount int) bool {
-	laggingCount := 0
-	for _, other := range g.unorderedTerms {
-		if other < g.highestTerm {
-			laggingCount++
-		}
-	}
-	return g.hasOldDisk || term < g.highestTerm || laggingCount > maxLaggingCount
+// memberTerm is one member's report for one partition.
+type memberTerm struct {
+	term uint64
+	// isAccepted means that the member has kept its term, on a disk that the agent has compared and found current.
+	// Unordered directories cannot support each other, because snapshots of one moment have equal terms too.
+	isAccepted  bool
+	isUnordered bool // likewise kept
 }
 
 // compareGroupTerms updates the order of every unordered directory.
 func (a *Agent) compareGroupTerms(clusterMap *cluster.Map) {
-	groups := make([]groupTerms, clusterMap.PartitionCount)
+	groups := make([][]memberTerm, clusterMap.PartitionCount)
 	unorderedTerms := map[string][]wire.PartitionTerm{} // by server ID; never iterated
 	bootIDs := map[string]uint64{}
 	// The agent's own Caller refuses the terms of unchecked disks.
 	remote.NewCaller(a.env).VisitTermReports(clusterMap, func(server cluster.Server, bootID uint64, partition uint32, report wire.TermReport) {
-		watch, group := a.getWatch(server.ID), &groups[partition]
-		isUnordered := bootID == watch.unordered.bootID
-		group.answerCount++
-		group.highestTerm = max(group.highestTerm, report.Term, clusterMap.Recovery.MinTerm())
-		group.hasOldDisk = group.hasOldDisk || watch.hasOldDisk
-		if report.State == wire.TermLost {
-			return
-		}
-		if isUnordered || bootID == watch.checkedBootID {
-			group.witnessCount++
-		}
-		if isUnordered {
+		watch, isKept := a.getWatch(server.ID), report.State != wire.TermLost
+		member := memberTerm{term: report.Term, isUnordered: isKept && bootID == watch.unordered.bootID}
+		member.isAccepted = isKept && bootID == watch.checkedBootID && !watch.hasOldDisk && !watch.isRolledBack
+		groups[partition] = append(groups[partition], member)
+		if member.isUnordered {
 			bootIDs[server.ID] = bootID
-			group.unorderedTerms = append(group.unorderedTerms, report.Term)
 			unorderedTerms[server.ID] = append(unorderedTerms[server.ID], wire.PartitionTerm{Partition: partition, Term: report.Term})
 		}
 	})
 	for _, server := range clusterMap.Servers {
-		if directory := &a.getWatch(server.ID).unordered; bootIDs[server.ID] == directory.bootID {
-			if directory.order == orderUnknown {
-				directory.deadline = a.env.Now() + directoryOrderTimeout
-			}
-			directory.order = judgeOrder(clusterMap, server, unorderedTerms[server.ID], groups)
+		directory := &a.getWatch(server.ID).unordered
+		if bootID, hasReported := bootIDs[server.ID]; !hasReported || bootID != directory.bootID {
+			continue
+		}
+		if order := directory.judgeOrder(clusterMap, server, unorderedTerms[server.ID], groups); order != directory.order {
+			directory.order, directory.deadline, directory.isBlocked = order, a.env.Now()+directoryOrderTimeout, false
 		}
 	}
 }
 
-func judgeOrder(clusterMap *cluster.Map, server cluster.Server, terms []wire.PartitionTerm, groups []groupTerms) directoryOrder {
-	provenCount, hasEnoughAnswers := 0, false
+// countVotes compares the terms of group with that of an unordered directory. A witness has kept its term, and has no old disk.
+func countVotes(group []memberTerm, term uint64) (objectorCount, supporterCount, witnessCount int) {
+	for _, member := range group {
+		if member.term > term {
+			objectorCount++
+		} else if member.isAccepted {
+			supporterCount++
+		}
+		if member.isAccepted || member.isUnordered {
+			witnessCount++
+		}
+	}
+	return objectorCount, supporterCount, witnessCount
+}
+
+func (d *unorderedDirectory) judgeOrder(clusterMap *cluster.Map, server cluster.Server, terms []wire.PartitionTerm, groups [][]memberTerm) directoryOrder {
+	provenCount, isSupported, isDisputed := 0, false, false
 	for _, own := range terms {
 		group := groups[own.Partition]
-		if group.showsReplacement(own.Term, clusterMap.GroupSize-clusterMap.Thresholds().WriteQuorum) {
+		objectorCount, supporterCount, witnessCount := countVotes(group, own.Term)
+		objectorCount = max(objectorCount, d.objectorCounts[own.Partition])
+		d.objectorCounts[own.Partition] = objectorCount
+		if objectorCount > clusterMap.Faults || own.Term < clusterMap.Recovery.MinTerm() {
 			return orderRefuted
 		}
-		hasEnoughAnswers = hasEnoughAnswers || group.answerCount >= clusterMap.Thresholds().Exclusion
-		if group.witnessCount == clusterMap.GroupSize {
+		isDisputed = isDisputed || (objectorCount > 0 && supporterCount <= clusterMap.Faults)
+		isSupported = isSupported || (supporterCount > 0 && len(group) >= clusterMap.Thresholds().Exclusion)
+		if witnessCount == clusterMap.GroupSize {
 			provenCount++
 		}
 	}
 	switch {
+	case isDisputed || !isSupported:
+		return orderUnknown
 	case provenCount == len(clusterMap.GetPartitionsOf(server.ID)):
 		return orderProven
-	case hasEnoughAnswers:
-		return orderUnrefuted
 	}
-	return orderUnknown
+	return orderUnrefuted
 }

@@ -45,7 +45,7 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	oldDisks := newOldDiskDirectory(configuration.StateDirectory, logger)
 	agent := agent.New(connection, agent.Options{
 		Logger: logger, Positions: positions, PositionSigner: positionSigner{connection}, CommitSweepInterval: commitSweepInterval,
-		SaveOldDisks: oldDisks.saveServers,
+		SaveOldDisks: oldDisks.saveServers, AcceptsUnorderedDisks: configuration.AcceptsUnorderedDisks,
 	})
 	d := &daemon{Connection: connection, agent: agent, positions: positions, oldDisks: oldDisks}
 	d.Go(d.agent.Run)
