@@ -46,6 +46,8 @@ Restored servers have the same bytes in both runs, including their tables. In ca
 So the deciding agent gets the same replies. The twin is inside the fault model, where the group must serve again and must not return w. The agent therefore serves the old value in the first run too.
 With more than b correct holders of w, the catch-up's read does not fall below w anyway.
 
+An entry from a file of cde44df9 is a later position without an order. [That case](bugs/unnumbered-entry-accepts-snapshots-of-replaced-disks.md) has its own twin.
+
 A table that arrives after the activation changes nothing for a fully active server: the agent gives its directory a new ID, and [`status` fails](bugs/late-position-goes-unreported.md) if that concerns two sites.
 
 ## Tests

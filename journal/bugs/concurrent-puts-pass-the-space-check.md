@@ -7,4 +7,6 @@
 - **Fix:** That reserve has another 64 MiB, which holds 32 MiB of writes. A small disk gives at most half of its size.
 - **Test:** `TestWriteBacksOfConcurrentWritesFitAfterTheLastQuery` in internal/protocol/replica. `TestDisksThatFillAfterTheQueryLeaveTheRecordReadable` in internal/harness/simulation is expected to fail. The reproduction and its control pass.
 - **Cost:** A disk refuses new data up to 64 MiB earlier.
-- **Failed attempts:** None. **Still open:** more writes in flight, or another program that fills three disks between a Query and its Stores. Seven of ten members then hold the value, and no further one can store it. A read cannot return the old value, because the other three may be two liars and a slow member of a completed write. It cannot return the new one, because two holders may be liars, who form five replies with the old value for the next read.
+- **Failed attempts:** On paper: a file of reserved space, which the server shortens before a write-back. The other program is still writing, and takes that space first. The append then fails, which takes the whole server out of service instead of one record.
+  The zeros ahead of the log cannot be taken, but the index file has none, they hold at most 256 KiB, and a copy-on-write file system allocates again.
+- **Still open:** more writes in flight, or another program that fills three disks between a Query and its Stores. Seven of ten members then hold the value, and no further one can store it. A read cannot return the old value, because the other three may be two liars and a slow member of a completed write. It cannot return the new one, because two holders may be liars, who form five replies with the old value for the next read.

@@ -18,4 +18,4 @@ Each row gives a run without any liar that has the same messages, so no rule can
 | Is refilled again and again, with low priority | A server loses its disk k times, for any k, and then keeps it. | A1 and F5: it never becomes active. |
 | Delays or refuses the Stores of `cluster apply`, and reports a partition every 30 s | The member has a bad link to the administrator, and an agent fills it slowly. | M2: the command fails, and retires the departing member while its correct successor catches up. The wait is finite, since the partitions are. |
 | Is silent, or claims records, in `cluster activate` | All other hosts were reset, and this one has the last map of the earlier activation, or its records. | M1: a cluster with lost disks is declared empty. `init` without the server loses nothing. |
-| Lists a higher version of every record in `recover` | Each record had an acknowledged write whose other holders have lost their disks. | T6: the last copy of a write is dropped. The command names the server for `--ignore`. |
+| Lists a higher version of every record in `recover`, in a group with [too few sources for an agent](simulated-administrator-ignores-a-dispute.md) | Each record had an acknowledged write whose other holders have lost their disks. | T6: the last copy of a write is dropped. The command names the server for `--ignore`. |

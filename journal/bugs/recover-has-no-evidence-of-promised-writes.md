@@ -13,4 +13,6 @@
    The survivors' disks and memories are equal in both runs. Disk positions show that a snapshot is old, but not which record has changed. So `recover` must treat this record like every unchanged one, and leaving all of those undecided is no recovery.
    Release 0.4.0 served the old value here too.
 2. **The survivors crash before they have saved the trace,** which takes up to about a second, or have since missed over 3,072 other writes, or the file is damaged. Release 0.4.0 synced each promise, and so had no such window.
-   Closing it needs an fsync before the reply to each Prepare. That was not built, because case 1 gives the same result when the survivors crash one round trip earlier.
+   A survivor outside the write's quorums delays no acknowledgement, so under any design it can crash between a message's arrival and its fsync. Its disk then equals that of case 1, and the same twin applies.
+   An fsync before the reply to each Prepare would help only if the survivor was in the Prepare's quorum and not in the Store's. For that part no proof exists: it [was rejected](../missed-writes.md) for its cost and its false traces, and not built.
+   An overflow or a damaged file shows at most that some record has changed. `recover` already lists every record of the partition as "may be stale", and serves them only after `--accept-data-loss`.

@@ -8,5 +8,8 @@
 - **Test:** `TestOldDiskOfASilentServerLeavesAnotherOneASource`.
 - **Cost:** A mark comes one poll later, and the remaining old disk waits up to 5 s before it is a source.
 - **What remains:** A faulty server that keeps reporting an old disk, and answers nothing else, still gets the correct one marked. `settle` then decides the record, and no answer is wrong.
-  Any order of marks fails, because the liar chooses when it appears. A fix must keep both disks and count at most one in each decision, including reads; that was not attempted.
+  Any order of marks fails, because the liar chooses when it appears.
+  Two designs were worked out on paper, and each breaks a promise. Keeping both disks, and counting one in each decision, breaks A17, by which the second becomes incomplete.
+  Letting x sources suffice beside a marked disk is as safe as today, because the further source only masks an old disk that nobody has found. But it breaks A2, and every agent would need a durable record of why a member is incomplete.
+  Counting an old disk only while it also answers listings would pass the test below, and the liar would then answer them with the interrupted write.
   `TestOldDiskOfAServerThatAnswersOnlyPollsLeavesAnotherOneASource` is the expected failure.

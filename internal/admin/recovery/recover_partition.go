@@ -73,6 +73,9 @@ func (p *partitionRecovery) recoverPage(pager *scan.Pager) (end wire.RecordID, e
 	makesProgress := end == verdict.LastRecordID
 	for record := range verdict.IterateRecords(pages, end) {
 		outcome := p.judgeRecord(record, getCopies(pages, record), reread[record])
+		if p.isDecidableByAgent(outcome, getCopies(pages, record)) {
+			return end, ErrUncheckedSurvivors
+		}
 		p.disputeMissedWrite(outcome, pages)
 		outcomes, makesProgress = append(outcomes, outcome), makesProgress || !outcome.version.IsZero()
 	}
@@ -209,6 +212,16 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) 
 	}
 	outcome.verdict = p.judgeVersion(c, outcome.version)
 	return outcome
+}
+
+// isDecidableByAgent reports whether an undecided record's higher versions are excluded once restarted members count.
+// Liars could otherwise leave every record of the partition to settle, with their forgeries among the choices.
+func (p *partitionRecovery) isDecidableByAgent(outcome *recordOutcome, c copies) bool {
+	if outcome.verdict != VerdictUndecided || p.recovery.options.AllowsMissingRecords || p.isUnproven || p.inactive == 0 {
+		return false
+	}
+	rule := verdict.SourceRule{Thresholds: p.Thresholds, AllowsRecovering: true}
+	return rule.IsEnough(p.countSources(c, outcome.version))
 }
 
 // disputeMissedWrite leaves a record undecided if a server has a trace of a later write.

@@ -330,24 +330,28 @@ func (g *groupSurvey) isOvertakenByEdit(c copies, version wire.Version) bool {
 // judgeVersion says whether a completed write may be above version. The departing member can show a higher
 // version but never exclude one, because it has missed the writes of the current epoch.
 func (g *groupSurvey) judgeVersion(c copies, version wire.Version) Verdict {
-	var sources verdict.Tally
-	result := VerdictMayBeStale
-	for index, entry := range c {
-		if entry == nil {
-			continue
-		}
-		agrees := verdict.Covers(&wire.ListEntry{Committed: version}, entry)
-		if index < g.GroupSize {
-			sources.Add(entry.State, agrees)
-		}
-		if !agrees {
-			result = VerdictUndecided
-		}
-	}
-	if g.getSourceRule().IsEnough(sources) {
+	if g.getSourceRule().IsEnough(g.countSources(c, version)) {
 		return VerdictCurrent
 	}
-	return result
+	hasHigherVersion := func(entry *wire.ListEntry) bool { return entry != nil && !listsNothingAbove(entry, version) }
+	if slices.ContainsFunc(c, hasHigherVersion) {
+		return VerdictUndecided
+	}
+	return VerdictMayBeStale
+}
+
+// countSources counts the members by whether they exclude every version above version.
+func (g *groupSurvey) countSources(c copies, version wire.Version) (sources verdict.Tally) {
+	for _, entry := range c[:g.GroupSize] {
+		if entry != nil {
+			sources.Add(entry.State, listsNothingAbove(entry, version))
+		}
+	}
+	return sources
+}
+
+func listsNothingAbove(entry *wire.ListEntry, version wire.Version) bool {
+	return verdict.Covers(&wire.ListEntry{Committed: version}, entry)
 }
 
 // fetchCopy returns version with its bytes, from one of the servers that list it. The zero version has none.

@@ -15,7 +15,7 @@ func init() {
 		},
 		{
 			Name: "recover-drops-an-unvouched-version", File: "internal/admin/recovery/survey.go",
-			Old: "result = VerdictUndecided", New: "result = VerdictMayBeStale",
+			Old: "return VerdictUndecided", New: "return VerdictMayBeStale",
 			Test: "TestRecoverKeepsAWriteThatOneSurvivorHolds",
 		},
 	})

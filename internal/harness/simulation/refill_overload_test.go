@@ -15,8 +15,8 @@ type overload struct {
 	refusalRate      float64
 }
 
-// checkRefillAtLongRoundTrips requires that an agent at round trips of 150 to 900 ms refills 2,940 records in a minute.
-func checkRefillAtLongRoundTrips(t *testing.T, lie byzantine.Behavior, load overload) {
+// measureRefillAtLongRoundTrips returns the seconds in which an agent at round trips of 150 to 900 ms refills 2,940 records.
+func measureRefillAtLongRoundTrips(t *testing.T, lie byzantine.Behavior, load overload) float64 {
 	const groupSize, maxRoundTrip = 6, 900 * time.Millisecond
 	s := newScriptWithTopology(t, topology{faults: 1, groupSize: groupSize, serverCount: groupSize, partitionCount: 1})
 	for range 3000 / recordsPerPartition {
@@ -52,17 +52,19 @@ func checkRefillAtLongRoundTrips(t *testing.T, lie byzantine.Behavior, load over
 	target, startedAt := s.servers[groupSize-1], s.now
 	wipeDisks(target)
 	s.requireActivation(10*time.Minute, target)
-	checkAtMost(t, "the refill's time in seconds", (s.now - startedAt).Seconds(), 60)
+	return (s.now - startedAt).Seconds()
 }
 
 func TestRefillAtLongRoundTripsTakesAMinuteAtMost(t *testing.T) {
 	t.Parallel()
-	checkRefillAtLongRoundTrips(t, byzantine.Honest, overload{})
+	checkAtMost(t, "the refill's time in seconds", measureRefillAtLongRoundTrips(t, byzantine.Honest, overload{}), 60)
 }
 
 func TestRefillAtLongRoundTripsTakesAMinuteAtMostDespiteOverloadAndALiar(t *testing.T) {
 	t.Parallel()
+	seconds := measureRefillAtLongRoundTrips(t, byzantine.Forge, overload{maxQueueingDelay: 200 * time.Millisecond, refusalRate: 0.01})
+	checkAtMost(t, "the refill's time in seconds", seconds, 90) // It is 128 if each refusal ends the pass.
 	knownbug.ExpectFailure(t, "slow-refill", "the refill's time in seconds is .* expected at most", func(t *testing.T) {
-		checkRefillAtLongRoundTrips(t, byzantine.Forge, overload{maxQueueingDelay: 200 * time.Millisecond, refusalRate: 0.01})
+		checkAtMost(t, "the refill's time in seconds", seconds, 60)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/quorum"
 )
 
@@ -33,6 +32,5 @@ func checkCatchUpWaitsOnce(t *testing.T, action linkAction) {
 
 func TestRefusingMemberCostsTheCatchUpOneWait(t *testing.T) { checkCatchUpWaitsOnce(t, refuseMessage) }
 
-func TestSilentMemberCostsTheCatchUpOneWait(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB41", "the catch-up took", func(t *testing.T) { checkCatchUpWaitsOnce(t, dropMessage) })
-}
+// KB41
+func TestSilentMemberCostsTheCatchUpOneWait(t *testing.T) { checkCatchUpWaitsOnce(t, dropMessage) }

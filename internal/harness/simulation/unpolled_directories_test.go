@@ -167,7 +167,7 @@ func TestKnownDirectoriesOutvoteAHigherTerm(t *testing.T) {
 			latest := s.refillWithoutPositions(first, s.servers[:6])
 			s.restartAllServers()
 			for _, index := range liarIndexes {
-				s.servers[index].raiseTerm(1000)
+				s.servers[index].raiseTerm(1000 + uint64(index))
 			}
 			s.startAgent(agent.Options{Positions: stale})
 			s.waitUntil("the disks serve", s.isServing(s.servers[4:9]...))

@@ -23,6 +23,10 @@ const (
 	// A silent server gets few requests, so its timeouts neither delay nor enlarge the agent.
 	maxOutstandingCount       = 2048
 	maxSilentOutstandingCount = 4
+
+	// The delay doubles with each retry. See shouldRetry.
+	maxOverloadRetryCount = 2
+	overloadRetryDelay    = 100 * time.Millisecond
 )
 
 // GetTransferTimeout returns the timeout of a request or a read that transfers valueBytes, beside others of that size.
@@ -101,7 +105,15 @@ func (c *Caller) IsSilent(server cluster.Server) bool {
 }
 
 func (c *Caller) isSilent(p *peer, now time.Duration) bool {
-	return p.isWaiting && now-p.waitingSince >= max(SilenceTimeout, 2*c.minRoundTrip)
+	return now >= c.getSilenceDeadline(p)
+}
+
+// getSilenceDeadline returns the time from which p is silent, unless it replies.
+func (c *Caller) getSilenceDeadline(p *peer) time.Duration {
+	if !p.isWaiting {
+		return task.NoDeadline
+	}
+	return p.waitingSince + max(SilenceTimeout, 2*c.minRoundTrip)
 }
 
 func (c *Caller) getPeer(serverID string) *peer {
@@ -114,8 +126,26 @@ func (c *Caller) getPeer(serverID string) *peer {
 // Send calls done with a reply whose status is wire.StatusOK, or with an error.
 // It may call done before it returns.
 func (c *Caller) Send(server cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
+	c.sendAttempt(server, request, 0, done)
+}
+
+// shouldRetry reports whether a target has refused a step of its copy as overloaded. A failure would end the whole pass,
+// and the next one would list the partition again, and start with the smallest window.
+func (c *Caller) shouldRetry(server cluster.Server, request *wire.Request, reply *wire.Reply) bool {
+	isCopyStep := request.Kind == wire.KindList || request.Kind == wire.KindInstall || request.Kind == wire.KindInstallBatch
+	return reply.Status == wire.StatusOverloaded && isCopyStep && c.IsTarget != nil && c.IsTarget(server.ID)
+}
+
+func (c *Caller) sendAttempt(server cluster.Server, request *wire.Request, retryCount int, done func(*wire.Reply, error)) {
 	peer, now := c.getPeer(server.ID), c.env.Now()
 	finish := func(reply *wire.Reply, err error) {
+		if err == nil && retryCount < maxOverloadRetryCount && c.shouldRetry(server, request, reply) {
+			c.env.Go(func() {
+				task.Sleep(c.env, overloadRetryDelay<<retryCount)
+				c.sendAttempt(server, new(*request), retryCount+1, done)
+			})
+			return
+		}
 		if err == nil {
 			err = validateReply(request, reply)
 			if reply.Status == wire.StatusForbidden && peer.needsAdmission {
@@ -248,25 +278,25 @@ func (c *Caller) RunFanOut(f FanOut) {
 	}
 	deadline := task.NoDeadline
 	for outstandingCount > 0 && env.Err() == nil && env.Now() < deadline && (f.IsComplete == nil || !f.IsComplete()) {
+		silenceDeadline := task.NoDeadline
 		if f.IsSufficient != nil && f.IsSufficient() {
-			if c.areAllSilent(f.Servers, isOutstanding) {
+			if silenceDeadline = c.getLastSilenceDeadline(f.Servers, isOutstanding); env.Now() >= silenceDeadline {
 				break
 			}
 			deadline = min(deadline, env.Now()+f.GracePeriod)
 		}
-		signal.Wait(deadline)
+		signal.Wait(min(deadline, silenceDeadline))
 	}
 	hasReturned = true
 }
 
-func (c *Caller) areAllSilent(servers []cluster.Server, isOutstanding []bool) bool {
-	now := c.env.Now()
+func (c *Caller) getLastSilenceDeadline(servers []cluster.Server, isOutstanding []bool) (deadline time.Duration) {
 	for index, server := range servers {
-		if isOutstanding[index] && !c.isSilent(c.getPeer(server.ID), now) {
-			return false
+		if isOutstanding[index] {
+			deadline = max(deadline, c.getSilenceDeadline(c.getPeer(server.ID)))
 		}
 	}
-	return true
+	return deadline
 }
 
 // FetchStatuses returns what each of servers reports about itself, or nil for one that does not answer.

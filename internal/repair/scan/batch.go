@@ -104,7 +104,7 @@ func (b *batch) run(steps BatchSteps) error {
 	}
 	b.window.addSample(batchSample{
 		recordCount: len(b.verified), payloadBytes: uploadedBytes,
-		queueingDelay: b.queueingDelay, uploadDuration: b.env.Now() - downloadedAt,
+		queueingDelay: b.queueingDelay, uploadDuration: b.env.Now() - downloadedAt, minRoundTrip: b.GetMinRoundTrip(),
 	})
 	b.CopiedRecordCount += uint64(len(b.verified))
 	for _, copied := range b.verified {

@@ -17,6 +17,8 @@ import (
 const (
 	// listGracePeriod is how long a scan waits for further listings that could spare it some reads.
 	listGracePeriod = 100 * time.Millisecond
+	// On a long route the wait is that many round trips to the nearest server, because each read costs several.
+	listGraceRoundTripCount = 4
 	// With more than maxOpenCount records that too few sources list, a scan waits for every listing.
 	maxOpenCount = 32
 	// maxUnvouchedPageCount ends a scan whose cursor advances only through records that b+1 members do not list.
@@ -84,7 +86,7 @@ func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 	if page == nil {
 		return nil, fmt.Errorf("list partition %d: %w", s.Partition, ErrTooFewSources)
 	}
-	page.HasAllReplies = round.replyCount == len(s.Servers)
+	page.HasAllReplies = s.hasAllReplies(round)
 	if s.load != nil {
 		s.load.addSample(page.VouchedCount) // Liars cannot inflate that count, and so cannot lower the scan limit.
 	}
@@ -98,11 +100,20 @@ func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 	return page, nil
 }
 
+func (s *Pager) hasAllReplies(round *listingRound) bool {
+	for index, server := range s.Servers {
+		if !round.hasEnded[index] && !s.replicator.IsSilent(server) {
+			return false
+		}
+	}
+	return true
+}
+
 // listingRound is one page from each server.
 type listingRound struct {
-	listings   []*wire.Reply // nil where no valid page has arrived
-	target     int
-	replyCount int // failures included
+	listings []*wire.Reply // nil where no valid page has arrived
+	target   int
+	hasEnded []bool // the server has replied or failed
 
 	// The last comparison is reused, because it costs more than decoding the listings.
 	compared     *verdict.Comparison
@@ -123,14 +134,14 @@ func (r *listingRound) compare(rule verdict.SourceRule) *verdict.Comparison {
 
 // collectListings requests the next page from each server, and waits while further pages may save work.
 func (s *Pager) collectListings() *listingRound {
-	round := &listingRound{listings: make([]*wire.Reply, len(s.Servers)), target: s.Target}
+	round := &listingRound{listings: make([]*wire.Reply, len(s.Servers)), hasEnded: make([]bool, len(s.Servers)), target: s.Target}
 	hasTargetFailed := false
 	activeRule := s.Rule
 	activeRule.AllowsRecovering = false
 	fanOut := remote.FanOut{
 		Shared: s.Shared.getPageCalls(s.Cursor, s.selection),
 		HandleReply: func(index int, reply *wire.Reply) {
-			round.replyCount++
+			round.hasEnded[index] = true
 			if reply != nil {
 				round.listings[index], round.compared = reply, nil
 			} else if index == s.Target {
@@ -151,7 +162,7 @@ func (s *Pager) collectListings() *listingRound {
 			page := round.compare(s.Rule)
 			return page != nil && page.MakesProgress() && page.OpenCount <= maxOpenCount
 		},
-		GracePeriod: s.GracePeriod,
+		GracePeriod: max(s.GracePeriod, min(listGraceRoundTripCount*s.replicator.GetMinRoundTrip(), remote.SilenceTimeout)),
 	}
 	if digests := s.newDigestRound(); digests != nil && fanOut.Shared == nil {
 		fanOut.Send = digests.send

@@ -18,6 +18,8 @@ const (
 	recordOverheadBytes = 256
 	// targetQueueingDelay is what a large window may add to the requests of clients that share a link, a CPU or a disk with it.
 	targetQueueingDelay = 10 * time.Millisecond
+	// On a long route that fraction of the round trip replaces it, because the delay there varies more without the window.
+	roundTripDelayDivisor = 4
 	// A window of smallWindowCount records may add twice as much, and a smaller one more. So windows
 	// that share a bottleneck converge to one size, and a queue that others cause starves none.
 	smallWindowCount = 128
@@ -87,6 +89,7 @@ func (w *copyWindow) notifyFirstWaiter() {
 type batchSample struct {
 	recordCount, payloadBytes     int
 	queueingDelay, uploadDuration time.Duration
+	minRoundTrip                  time.Duration // to the nearest server, so that no liar can raise it
 }
 
 // addSample raises the limit unless the batch has queued, and at most halves it in a round trip.
@@ -98,7 +101,8 @@ func (w *copyWindow) addSample(sample batchSample) {
 		w.idleUploadDuration, w.idleQueueingDelay = sample.uploadDuration, sample.queueingDelay
 	}
 	addedDelay := sample.queueingDelay - w.idleQueueingDelay
-	allowedDelay := targetQueueingDelay + targetQueueingDelay*smallWindowCount/time.Duration(w.limit)
+	baseDelay := max(targetQueueingDelay, sample.minRoundTrip/roundTripDelayDivisor)
+	allowedDelay := baseDelay + baseDelay*smallWindowCount/time.Duration(w.limit)
 	// An upload may also wait for an fsync that began before it.
 	if addedDelay > allowedDelay || sample.uploadDuration > 2*w.idleUploadDuration+maxUploadDelay {
 		w.limit -= (sample.recordCount + 1) / 2

@@ -34,3 +34,15 @@ func TestWindowKeepsTheQueueOfASlowDiskShort(t *testing.T) {
 		t.Errorf("the limit of %d records queues for %v, expected about %v", limit, delay, maxUploadDelay)
 	}
 }
+
+// slow-refill: other load delays every second request by a third of the round trip.
+func TestWindowGrowsDespiteOtherLoadOnALongRoute(t *testing.T) {
+	w := newCopyWindow(nil, func() int { return maxWindowBytes })
+	for index := range 200 {
+		count, queueingDelay := w.getBatchLimit(), time.Duration(index%2)*100*time.Millisecond
+		w.addSample(batchSample{recordCount: count, payloadBytes: count * 2048, queueingDelay: queueingDelay, minRoundTrip: 300 * time.Millisecond})
+	}
+	if w.limit < DefaultPageSize {
+		t.Errorf("the limit is %d, expected at least %d", w.limit, DefaultPageSize)
+	}
+}

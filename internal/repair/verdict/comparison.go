@@ -26,7 +26,7 @@ type Comparison struct {
 	OpenCount         int                // differences that at most b sources cause, or that are undecidable
 	NeedsVotes        bool               // some missed record has no stable copy
 	VouchedCount      int                // records that b+1 members list
-	HasAllReplies     bool               // every server has sent its listing or failed
+	HasAllReplies     bool               // every server has sent its listing, has failed or is silent
 	IsFull            bool               // no further listing would extend the page, or a correct source's page ends within it
 }
 
@@ -41,7 +41,7 @@ type Difference struct {
 	IsUndecidable bool
 	// MayBeTruncated means that TargetState may be incomplete only because the target's listing omits pending versions.
 	MayBeTruncated bool
-	// needsRecoveringSources means that the rule allows them, and that the active ones that sent listings cannot decide the record.
+	// needsRecoveringSources means that the active sources that sent listings cannot decide the record.
 	needsRecoveringSources bool
 }
 
@@ -183,7 +183,7 @@ func (c *Comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		}
 		if found.Stable.Version == nil { // Otherwise enough sources exclude every higher version.
 			found.IsUndecidable = rule.IsCatchUp && isUndecidableWith(true)
-			found.needsRecoveringSources = rule.AllowsRecovering && isUndecidableWith(false)
+			found.needsRecoveringSources = rule.IsCatchUp && isUndecidableWith(false)
 		}
 		if c.Differences = append(c.Differences, found); !isMissed || found.IsUndecidable {
 			c.OpenCount++
