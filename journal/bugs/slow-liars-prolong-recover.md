@@ -7,4 +7,5 @@
 - **Fix:** `recover` waits for the exchange with every server that is not ignored, up to the request's timeout of 3 s, and does not wait for the ignored ones there. The first seed now passes, but its draws have changed too. The second cause remains: `recover` cannot tell a liar that withholds its listing from a correct server that has the last copy of a write, so only the administrator may give it up.
 - **Test:** `TestRecoverWaitsForASlowServerThatIsNotIgnored` in internal/harness/simulation; mutation `recover-starts-without-a-slow-server`. `TestRecoveryFinishesInTwoMinutesDespiteLiarsThatTakeTurns` is an expected failure: three liars that answer after 0.95 s prolong the recovery to 151 s. It took 206 s before the fix of [simulator-38](recover-is-repeated-past-the-progress-check.md), which shortens each run, but not their number.
 - **Cost:** A silent server that is not ignored delays each of these exchanges by 3 s instead of about 1 s. Liars that answer after 2.5 s are no longer named at once, so with them that script takes 249 s instead of 64 s. In 197 seeds with a lost group and slow liars, 733 runs failed instead of 751, and a seed took 85 simulated seconds on average instead of 87.
-- **Failed attempts:** The fix was also the attempt on the second cause.
+- **Failed attempts:** The fix was also the attempt on the second cause. A later trace found no idle wait to remove: a failing run takes 17.7 s, of which ten rounds wait 0.95 s each for the liars, 2.2 s fence earlier writes,
+  and 6 s keep a restarting server from being named. The script's administrator repeats each run before it ignores a server.
