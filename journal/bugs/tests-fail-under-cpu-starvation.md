@@ -11,7 +11,8 @@
 
 - **Test:** `TestCatchUpSkipsAReadThatActiveSourcesCannotDecide` in internal/harness/simulation; mutation `active-sources-are-awaited-twice`.
 - **A silent member:** One that neither answered nor refused still cost the second wait: 4.4 s instead of 3.3 s (`TestSilentMemberCostsTheCatchUpOneWait`). A round noticed silence only when another reply arrived, and the listings counted only once the fallback was due.
-  A round now ends when its last server becomes silent, and the read is skipped beside silent members too. Deciding on the fallback after the round of summaries gave only 3.8 s, and was taken back.
+  A round of summaries now ends when its last server becomes silent, and the read is skipped beside silent members too. Deciding on the fallback after the round of summaries gave only 3.8 s, and was taken back.
+  So was ending every round that way: `recover` then began to list a second earlier, and named a server that was down for 5 s (`TestRecoverCountsTheCopiesOfAServerThatRestarts`).
 - **Under load:** With two copies on two cores, `TestServiceReturnsWithoutAnOperator` failed 1 of 8 runs after the fix. The four timeouts of an earlier soak, at a load average near 60, were not investigated.
 - **Second diagnosis:** Neither remaining failure showed a fault of the system. With four copies of the quarantine scenario on two shared cores, 6 of 8 runs failed 1 to 797 operations. They sent 23,400 to 27,700 requests, against 28,400 with enough CPU, so nothing multiplies the load. The sampled operations had started up to 1.5 s of their 3 s late, and none had been refused a retry. Of the 5.5 s that `TestServiceReturnsWithoutAnOperator` allows, 2.2 s are the wait that safety needs, and 1 s is the wait for active sources. With three copies on two cores, the recovery under load missed the limit, and the next one, mostly without load, took 4.2 to 4.5 s. Each test needs about one core.
 - **Further cases:** At load averages above 100, four more tests failed once each. `TestServersRecoverUnderLoad` kept two servers down for 100 s, so writes of undecided records passed their 60 s. In `TestByzantineServersChangeNoCountOrBackup`, a restore counted 28 of 200 records as identical instead of stored. `TestServiceReturnsAfterCongestion` and `TestCompareLiesRunsEachSizeBetweenReferences` were not diagnosed.

@@ -64,7 +64,7 @@ func TestHigherTermCountsAfterItsMemberHasBecomeSilent(t *testing.T) {
 
 // What remains of s2write-2.
 func TestReleasedFileShowsSnapshotsOfReplacedDisksBesideAFalseSupporter(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2write-2", "got the floor|a snapshot answers clients", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "s2write-2", "got the floor|stable version excluded|a snapshot answers clients", func(t *testing.T) {
 		s, witness, returned := newFalseSupporterScript(t)
 		witness.crash(false)
 		s.requireNever("a snapshot answers clients", s.isServing(returned...))

@@ -82,11 +82,19 @@ func (a *Agent) orderUnknownDirectory(server cluster.Server, watch *watch, saved
 
 // memberTerm is one member's report for one partition.
 type memberTerm struct {
-	term uint64
-	// isAccepted means that the member has kept its term, on a disk that the agent has compared and found current.
-	// Unordered directories cannot support each other, because snapshots of one moment have equal terms too.
-	isAccepted  bool
-	isUnordered bool // likewise kept
+	watch  *watch
+	bootID uint64
+	wire.TermReport
+}
+
+// isAccepted reports whether the member has kept its term, on a disk that the agent has compared and found current.
+// Unordered directories cannot support each other, because snapshots of one moment have equal terms too.
+func (m memberTerm) isAccepted() bool {
+	return m.State != wire.TermLost && m.bootID == m.watch.checkedBootID && !m.watch.hasOldDisk && !m.watch.isRolledBack
+}
+
+func (m memberTerm) isUnordered() bool {
+	return m.State != wire.TermLost && m.bootID == m.watch.unordered.bootID
 }
 
 // compareGroupTerms updates the order of every unordered directory.
@@ -96,11 +104,9 @@ func (a *Agent) compareGroupTerms(clusterMap *cluster.Map) {
 	bootIDs := map[string]uint64{}
 	// The agent's own Caller refuses the terms of unchecked disks.
 	remote.NewCaller(a.env).VisitTermReports(clusterMap, func(server cluster.Server, bootID uint64, partition uint32, report wire.TermReport) {
-		watch, isKept := a.getWatch(server.ID), report.State != wire.TermLost
-		member := memberTerm{term: report.Term, isUnordered: isKept && bootID == watch.unordered.bootID}
-		member.isAccepted = isKept && bootID == watch.checkedBootID && !watch.hasOldDisk && !watch.isRolledBack
+		member := memberTerm{a.getWatch(server.ID), bootID, report}
 		groups[partition] = append(groups[partition], member)
-		if member.isUnordered {
+		if member.isUnordered() {
 			bootIDs[server.ID] = bootID
 			unorderedTerms[server.ID] = append(unorderedTerms[server.ID], wire.PartitionTerm{Partition: partition, Term: report.Term})
 		}
@@ -119,12 +125,12 @@ func (a *Agent) compareGroupTerms(clusterMap *cluster.Map) {
 // countVotes compares the terms of group with that of an unordered directory. A witness has kept its term, and has no old disk.
 func countVotes(group []memberTerm, term uint64) (objectorCount, supporterCount, witnessCount int) {
 	for _, member := range group {
-		if member.term > term {
+		if member.Term > term {
 			objectorCount++
-		} else if member.isAccepted {
+		} else if member.isAccepted() {
 			supporterCount++
 		}
-		if member.isAccepted || member.isUnordered {
+		if member.isAccepted() || member.isUnordered() {
 			witnessCount++
 		}
 	}

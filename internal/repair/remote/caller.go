@@ -129,11 +129,11 @@ func (c *Caller) Send(server cluster.Server, request *wire.Request, done func(*w
 	c.sendAttempt(server, request, 0, done)
 }
 
-// shouldRetry reports whether a target has refused a step of its copy as overloaded. A failure would end the whole pass,
+// shouldRetry reports whether a target has refused a copy as overloaded. A failure would end the whole pass,
 // and the next one would list the partition again, and start with the smallest window.
 func (c *Caller) shouldRetry(server cluster.Server, request *wire.Request, reply *wire.Reply) bool {
-	isCopyStep := request.Kind == wire.KindList || request.Kind == wire.KindInstall || request.Kind == wire.KindInstallBatch
-	return reply.Status == wire.StatusOverloaded && isCopyStep && c.IsTarget != nil && c.IsTarget(server.ID)
+	isCopy := request.Kind == wire.KindInstall || request.Kind == wire.KindInstallBatch
+	return reply.Status == wire.StatusOverloaded && isCopy && c.IsTarget != nil && c.IsTarget(server.ID)
 }
 
 func (c *Caller) sendAttempt(server cluster.Server, request *wire.Request, retryCount int, done func(*wire.Reply, error)) {
@@ -248,6 +248,8 @@ type FanOut struct {
 	// From then on RunFanOut waits at most GracePeriod, and not for silent servers.
 	IsSufficient func() bool
 	GracePeriod  time.Duration
+	// EndsAtSilence also ends the grace period if the servers become silent after the last reply.
+	EndsAtSilence bool
 }
 
 // RunFanOut sends the requests and returns once they have all ended, or earlier as the fields describe.
@@ -278,14 +280,18 @@ func (c *Caller) RunFanOut(f FanOut) {
 	}
 	deadline := task.NoDeadline
 	for outstandingCount > 0 && env.Err() == nil && env.Now() < deadline && (f.IsComplete == nil || !f.IsComplete()) {
-		silenceDeadline := task.NoDeadline
+		wakeAt := task.NoDeadline
 		if f.IsSufficient != nil && f.IsSufficient() {
-			if silenceDeadline = c.getLastSilenceDeadline(f.Servers, isOutstanding); env.Now() >= silenceDeadline {
+			silenceDeadline := c.getLastSilenceDeadline(f.Servers, isOutstanding)
+			if env.Now() >= silenceDeadline {
 				break
+			}
+			if f.EndsAtSilence {
+				wakeAt = silenceDeadline
 			}
 			deadline = min(deadline, env.Now()+f.GracePeriod)
 		}
-		signal.Wait(min(deadline, silenceDeadline))
+		signal.Wait(min(deadline, wakeAt))
 	}
 	hasReturned = true
 }

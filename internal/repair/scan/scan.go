@@ -79,6 +79,9 @@ func (r *Replicator) NewPager(clusterMap *cluster.Map, partition uint32, target 
 // ReadPage compares the next range of records and advances the cursor past it.
 func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 	round := s.collectListings()
+	if round.lacksTarget() && !s.replicator.IsSilent(s.Servers[s.Target]) { // One refusal under overload must not end the pass.
+		round = s.collectListings()
+	}
 	if round.lacksTarget() {
 		return nil, fmt.Errorf("list partition %d on server %s: %w", s.Partition, s.Servers[s.Target].ID, ErrTargetFailed)
 	}

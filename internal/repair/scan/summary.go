@@ -68,7 +68,7 @@ func (r *Replicator) CollectSummaries(clusterMap *cluster.Map, partitions []uint
 			}
 			return true
 		},
-		GracePeriod: remote.SilenceTimeout,
+		GracePeriod: remote.SilenceTimeout, EndsAtSilence: true,
 	})
 	return rows
 }
