@@ -1,6 +1,6 @@
 # A chart's history withholds a patient who has left it
 
-**Rule.** When a source's patient leaves a chart, import records the next version of each list that this source has written there. Only the administrator reads the earlier values.
+**Rule.** When a source's patient leaves a chart, import records the next version of each list that this source has written there. Only the administrator reads the earlier values. In the chart's other lists, that holds for [clients' values](bugs/revert-returned-a-clients-entry-about-a-moved-patient.md).
 
 The record is `maskstore/import/departures-HASH`, with a hash of the chart's ID. Import writes it after it has removed the entries, and before it releases the binding, so a repeated command writes it too. `openArchivedVersion` reads it once for each call under `Patient/`.
 It names the patients by source and hash. The erasure of such a patient has the archives destroy the withheld values, and removes that name.
@@ -18,4 +18,4 @@ The withheld values include those that were only about the chart's own patient. 
 **What failed.** The record at first had the chart's ID in its key, and outlived that chart's erasure, which the script of 0.6 archive-14 found. An erasure now empties it (`TestErasureEmptiesTheChartsDepartures`).
 
 **Not covered.** Departures under an earlier release have no record, so only an erasure removes those values. After a recovery, the record withholds a list's new versions until they exceed the recorded one.
-If the recovery has [lost a departure](bugs/recovery-lost-a-departure.md), only an archive that answers shows that. The lists that only clients have written restrict [only `revert`](bugs/revert-returned-a-clients-entry-about-a-moved-patient.md).
+If the recovery has [lost a departure](bugs/recovery-lost-a-departure.md), only an archive that answers shows that.

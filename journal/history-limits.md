@@ -13,6 +13,10 @@ Release 0.6.0 documented several bugs as limits. This page says what has become 
 | `audit --patient` omits keys that are no FHIR list | It lists every key under the chart's prefix. |
 | The first request of a blind write reads unlisted | [Every reply with a value is a read](bugs/audit-lists-blind-writes-as-reads.md). A blind write that receives a value is one too. |
 | A modified client makes `revert` undo others' patches | [Fixed](bugs/revert-undoes-omitted-authors.md) |
+| A modified client blocks a record's blind writes with the highest version | [Fixed](bugs/breached-client-blocks-a-record.md), except for a [record that already has it](bugs/maximum-counter-blocks-a-record.md) |
+| The history of a chart that the patient has left survives the erasure | [Fixed](departures.md) |
+| A new patient map imports an erased patient again | [Fixed](bugs/erased-person-is-imported-into-another-chart.md) |
+| Restore compares the exporting and the erasing host's clocks | A backup has the erasures that had finished before its first read. The clocks remain for earlier releases' backups, as listed-11. |
 
 ## Necessary
 
@@ -25,12 +29,14 @@ Release 0.6.0 documented several bugs as limits. This page says what has become 
 | A read from fewer than b+1 correct servers, or from a disk, is not listed | Its reports are a subset of those that b liars can invent. Listing it would let them accuse any client. |
 | One member's outage is a gap for reads | A read may ask only 2b+1 members. With b liars among them, it needs every other report. Asking more members would not bind a modified client. |
 | `revert` deletes no record that was created with a blind write | The version and the journals are the same as for the replacement of a value from before the archive's start, whose deletion would lose the record. |
+| An earlier release's import or restore ignores erasures | That program reads no list of erasures, and its writes are the same as a client's new data, because servers see only ciphertext. |
+| Archives lose the earlier values of import's own records | Such a value has many patients in one ciphertext, whose digest is part of its version. Any copy without the erased patient would fail that check, so the value is kept or destroyed as a whole. |
+| A page of a history may be short | A call with a bounded memory cannot hold 1,000 values of the maximum size, and the authors of an entry are inside its value. The page says where to continue, so no version is omitted. |
 
 ## Neither removed nor proved
 
 | Limit | Why it remains |
 |---|---|
 | After its restart, an archive lists reads with the restart's time | A journal has no time for a read, which would add 8 bytes to each entry. The period is reported as a gap. |
-| A page of a history may be short | It bounds a call's memory, and says where to continue. |
 | After lost disks, the lost versions are listed above the current one | Pages continue by version, and the archive's keys have no generation. Each entry has its time. |
 | Erasure finds no mention in other charts; hosts' clocks order some backups of earlier releases | They are listed-10 and listed-11 of the [known issues](../README.md#known-issues). |

@@ -5,6 +5,7 @@ package chart
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/envelope"
@@ -94,6 +95,24 @@ func (b *Builder) AddRead(key string, metadata records.Metadata, err error) {
 		b.listTypes = b.listTypes.Merge(metadata.ListTypes)
 	case metadata.Version == records.NeverWritten:
 		b.unwrittenKeys = append(b.unwrittenKeys, key)
+	}
+}
+
+// CheckErasure follows the reads. Import skips an erased chart, so each of its unwritten keys is a gap, even if a blind
+// write of release 0.6.0 has removed the Patient's list types. isErased is called only if its result can add a gap.
+func (b *Builder) CheckErasure(isErased func() (bool, error)) {
+	isUnnamed := func(key string) bool { return !HasListType(b.listTypes, path.Base(key)) }
+	hasPatient := slices.ContainsFunc(b.chart.Records, func(record ListedRecord) bool { return IsPatientKey(record.Key) })
+	if !hasPatient || !slices.ContainsFunc(b.unwrittenKeys, isUnnamed) {
+		return
+	}
+	if isErased, err := isErased(); err != nil {
+		for _, key := range b.unwrittenKeys {
+			b.chart.Gaps = append(b.chart.Gaps, Gap{key, err})
+		}
+		b.unwrittenKeys = nil
+	} else if isErased {
+		b.listTypes = envelope.FindListTypes(NewErasedProvenance())
 	}
 }
 

@@ -39,13 +39,13 @@ type Departure struct {
 	Generation uint64
 	// KeepsEntries means that a conflict may have kept an entry of the patients in the version with ETag.
 	KeepsEntries bool
+	// SparesImports means that no source of the patients has written the list, so only a client's values can be about them.
+	SparesImports bool
 }
 
 // Departures is the content of one chart's record.
 type Departures struct {
 	Lists map[string]Departure // by key
-	// EditedLists has the chart's other lists that clients had written, without Patients. They restrict only revert.
-	EditedLists map[string]Departure
 }
 
 // ConvertToStored implements bulk.StoredState.

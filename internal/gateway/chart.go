@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/records"
@@ -55,6 +57,7 @@ func (h *handler) serveChart(c *call, patientID string) *problem {
 		}
 		return nil
 	})
+	builder.CheckErasure(func() (bool, error) { return h.checkChartErasure(c, patientID) })
 	listing, err := builder.BuildChart()
 	if err != nil && !errors.Is(err, records.ErrIncomplete) {
 		writeProblem(c.response, convertError(err))
@@ -63,6 +66,20 @@ func (h *handler) serveChart(c *call, patientID string) *problem {
 	c.response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(c).Encode(newChartResponse(listing)) // fails only if the caller has disconnected
 	return nil
+}
+
+// checkChartErasure reports whether the chart is erased. The audited read of its Patient precedes the call.
+func (h *handler) checkChartErasure(c *call, patientID string) (isErased bool, err error) {
+	memory := c.newOperationMemory(estimateRead)
+	defer memory.reservation.Release()
+	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
+		isErased, err = h.erasures.isChartErased(patientID, func(needsList func(records.Metadata) bool) (records.Metadata, []byte, error) {
+			return h.store.ReadIfNeeded(ctx, records.ErasuresKey, limit, needsList)
+		})
+		return err
+	}
+	err = h.runOperation(c, operationList, chart.FormatPatientKey(patientID), memory, 0, callStore)
+	return isErased, err
 }
 
 func newChartResponse(listing chart.Chart) chartResponse {

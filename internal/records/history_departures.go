@@ -100,15 +100,7 @@ func (s *Store) checkDepartures(record Record, archived history.Entry, loadDepar
 // commitEpoch is that of its HistoryEntry, which has EffectApplied.
 func (s *Store) MayPrecedeDeparture(ctx context.Context, record Record, commitEpoch uint64) (bool, error) {
 	archived := history.Entry{ETag: record.Version.ETag(), IsCommitted: true, CommitEpoch: commitEpoch}
-	loadDepartures := s.newDepartureLoader(ctx, nil)
-	err := s.checkFollowsDepartures(record, archived, loadDepartures)
-	if err == nil {
-		err = s.checkFollowsDepartures(record, archived, func(chartID string) (chartDepartures, error) {
-			departures, err := loadDepartures(chartID)
-			departures.Lists = departures.EditedLists
-			return departures, err
-		})
-	}
+	err := s.checkFollowsDepartures(record, archived, s.newDepartureLoader(ctx, nil))
 	if errors.Is(err, errDeparted) {
 		return true, nil
 	}
@@ -126,7 +118,7 @@ func (s *Store) checkFollowsDepartures(record Record, archived history.Entry, lo
 		err = departures.checkNoneIsLost()
 	}
 	departure, hasDeparture := departures.Lists[record.Key]
-	if err != nil || !hasDeparture {
+	if err != nil || !hasDeparture || (departure.SparesImports && provenance.Decode(record.Plaintext).IsImported) {
 		return err
 	}
 	first := departure.ETag.ConvertToVersion()
@@ -137,7 +129,7 @@ func (s *Store) checkFollowsDepartures(record Record, archived history.Entry, lo
 		hasFollowed = provenance.Decode(record.Plaintext).BackupTime == 0
 	}
 	// An edited entry stays in its list, which is incomplete until that conflict is closed.
-	if !hasFollowed || record.IsIncomplete() {
+	if !hasFollowed || (record.IsIncomplete() && !departure.SparesImports) {
 		return errDeparted
 	}
 	return nil

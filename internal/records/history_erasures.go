@@ -60,6 +60,12 @@ func (s *Store) readErasures(ctx context.Context, limit *MemoryLimit) (*decodedE
 	return list, nil
 }
 
+// IsChartErased reports whether the list of erasures has the chart with patientID.
+func (s *Store) IsChartErased(ctx context.Context, patientID string) (bool, error) {
+	list, err := s.readErasures(ctx, nil)
+	return err == nil && list.HasPatient(patientID), err
+}
+
 // allowsValue reports whether an earlier value of key may be served that archives with archiveDigests have.
 func (l *decodedErasures) allowsValue(key string, archiveDigests []wire.RecordID) bool {
 	covering := l.SelectKey(key)

@@ -3,11 +3,17 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // undoMisfiledCondition imports south's patient into the chart 3, undoes that, and returns the misfiled version.
@@ -104,4 +110,37 @@ func TestRepetitionAdoptsAnErasureThatPrecedesEveryValue(t *testing.T) {
 	cli.requireExit(1, "erase", "status")
 	cli.requireExit(0, "erase", "repeat")
 	cli.requireArchivedValues(key, later)
+}
+
+// s2ops-12: the erasures' own times precede the erased values, and their log is lost.
+func TestRepetitionAdoptsNoErasureOfASlowClock(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	store := &bulk.StateStore{Cluster: c.openAdminCluster()}
+	startedAt := time.Now().Add(-time.Hour).UnixMicro()
+	started, finished := bulk.Erasure{StartedAt: startedAt}, bulk.Erasure{StartedAt: startedAt, FinishedAt: startedAt + 1}
+	for key, states := range map[string][]bulk.Erasure{"observed": {started, finished}, "unobserved": {finished}} {
+		f.putArchivedValue(key, "erased")
+		for _, erasure := range states {
+			_, err := store.MergeErasures(t.Context(), bulk.Erasures{Keys: map[string]bulk.Erasure{key: erasure}})
+			requireNoError(t, err)
+			c.cli.requireExit(0, "history", bulk.ErasuresKey) // It returns once the archive has the version.
+		}
+		f.putArchivedValue(key, "new")
+	}
+	refusal := c.cli.requireExit(1, "erase", "repeat").stderr
+	requireSubstrings(t, refusal, "lacks the tombstones", `--key "observed"`)
+	knownbug.ExpectFailure(t, "s2ops-12", "has adopted", func(t *testing.T) {
+		if !strings.Contains(refusal, `--key "unobserved"`) {
+			t.Errorf("the repetition has adopted the erasure whose start no archive has: %s", refusal)
+		}
+	})
+}
+
+func (c editedCluster) openAdminCluster() *bulk.Cluster {
+	configuration, err := config.LoadClient(c.cli.configPath)
+	requireNoError(c.t, err)
+	admin, err := bulk.Open(c.t.Context(), configuration, bulk.Options{}, coordinator.Options{})
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { admin.Close() })
+	return admin
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/bulk"
 )
 
 // 0.6 user-3, user-4
@@ -63,5 +64,42 @@ func TestHistoryOfAChartWithholdsAPatientWhoHasLeftIt(t *testing.T) {
 				t.Errorf("after the erasure, a list of another source has %d earlier values, expected 1", count)
 			}
 		})
+	}
+}
+
+// s2ops-17
+func TestHistoryAndErasureCoverAClientsListFromBeforeADeparture(t *testing.T) {
+	const key = "Patient/3/Observation"
+	c, f := startArchivedCluster(t)
+	c.importMisfiledCondition("first")
+	misfiled := f.putArchivedValue(key, "secret")
+	reviewed := f.putArchivedValue(key, "reviewed")
+	c.cli.requireExit(0, "import", "undo", "south-1")
+	f.putArchivedValue(key, "current")
+	if record, err := c.client.GetVersion(t.Context(), key, misfiled); !errors.Is(err, maskstore.ErrVersionNotKept) {
+		t.Errorf("a client has read %q, error %v; expected ErrVersionNotKept", record.Value, err)
+	}
+	requireSubstrings(t, c.cli.requireExit(0, "get", "--version", misfiled.String(), key).stdout, "secret")
+
+	c.importCondition("second", "9")
+	c.cli.requireExit(0, "erase", "--patient", "9", "--yes")
+	c.cli.requireExit(1, "get", "--version", misfiled.String(), key)
+	if record, err := c.client.GetVersion(t.Context(), key, reviewed); err != nil || string(record.Value) != "reviewed" {
+		t.Errorf("a client has read %q, error %v; expected the value that the departure has left", record.Value, err)
+	}
+	c.cli.requireValue(key, "current")
+}
+
+// s2ops-8: the Patient has no list types, as after a blind write of release 0.6.0.
+func TestListChartOfAnErasedChartHasGaps(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	f.putArchivedValue("Patient/3/Patient", "registered")
+	_, err := c.client.ListChart(t.Context(), "3")
+	requireNoError(t, err)
+	erasures := bulk.Erasures{Patients: map[string]bulk.Erasure{"3": {StartedAt: 1, FinishedAt: 2}}}
+	_, err = (&bulk.StateStore{Cluster: c.openAdminCluster()}).MergeErasures(t.Context(), erasures)
+	requireNoError(t, err)
+	if listing, err := c.client.ListChart(t.Context(), "3"); !errors.Is(err, maskstore.ErrIncomplete) || len(listing.Records) != 1 {
+		t.Errorf("the listing is %+v, error %v; expected the Patient and ErrIncomplete", listing, err)
 	}
 }

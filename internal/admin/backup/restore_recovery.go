@@ -79,13 +79,9 @@ func (r *recordRestorer) mayBeFailedWrite(current records.Record, record bulk.Re
 	source := provenance.GetSourceVersion(current.Plaintext, current.Version)
 	isMarkedCopy := provenance.Decode(current.Plaintext).IsIncomplete(provenance.RestoreOwner)
 	isChoice := source != current.Version && !isMarkedCopy
-	// A blind write adds 1 to the counter that b+1 servers have reached, so one that precedes the backup's value has at
-	// most this counter, unless it has followed other failed writes.
-	maxEarlierCounter := record.Slot.Counter
-	if mayBeEdit := record.Slot.Sequence > 0 || r.header.Epoch == 0; mayBeEdit {
-		maxEarlierCounter++
-	}
-	isUnorderedChoice := isChoice && source.Counter <= maxEarlierCounter
+	// An edit keeps its counter, so the failed writes that precede it can have any higher one.
+	mayBeEdit := record.Slot.Sequence > 0 || r.header.Epoch == 0
+	isUnorderedChoice := isChoice && (mayBeEdit || source.Counter <= record.Slot.Counter)
 	isSuspect := source.Sequence == 0 && (isUnorderedChoice || source.UnixNano < r.header.StartedAt.UnixNano())
 	return isSuspect && record.Slot.Less(bulk.GetSlot(source)) && r.isSuspendedSinceBackup(record.Key)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
@@ -48,6 +49,25 @@ func hasEntryOfSources(list []byte, patients []erasurelist.SourcePatient) bool {
 // mayReturnPatients reports whether a restore may have stored entries of patients with list, which is nil if it is unknown.
 func mayReturnPatients(list *envelope.Plaintext, patients []erasurelist.SourcePatient) bool {
 	return list == nil || (provenance.Decode(*list).BackupTime != 0 && hasEntryOfSources(list.Value, patients))
+}
+
+// mayHaveEarlierEdit reports whether an archive may have a client's value of the list with key from before departure.
+func (e *Eraser) mayHaveEarlierEdit(ctx context.Context, key string, departure erasurelist.Departure) (bool, error) {
+	if !e.readsArchives() {
+		return true, nil
+	}
+	versions, err := e.listArchivedVersions(ctx, key)
+	first := departure.ETag.ConvertToVersion()
+	return slices.ContainsFunc(versions, func(version records.ArchivedVersion) bool {
+		if version.Plaintext == nil || version.Plaintext.Deleted || provenance.Decode(*version.Plaintext).IsImported {
+			return false
+		}
+		if departure.ClusterID != e.ClusterID { // Only a restore can have brought that value here.
+			return provenance.Decode(*version.Plaintext).BackupTime != 0
+		}
+		isCommittedSince := version.IsCommitted && version.CommitEpoch >= departure.Generation
+		return version.ETag != first && (version.ETag.Less(first) || !isCommittedSince)
+	}), err
 }
 
 // formerBoundary is the first version of a list without the entries of the patients that have left it.
@@ -112,10 +132,14 @@ func (e *Eraser) adoptUnloggedErasures(ctx context.Context, log *erasureLog) err
 	for patientID := range unlogged.Patients {
 		keys = append(keys, chart.FormatPatientKey(patientID))
 	}
+	lists, err := e.listArchivedVersions(ctx, bulk.ErasuresKey)
+	if err != nil {
+		return err
+	}
 	unproven := newFoundKeys(unlogged)
 	tombstones := map[string]wire.Version{}
 	for _, key := range keys {
-		lowest, isNew, err := e.findLowestNewVersion(ctx, key, unlogged.SelectKey(key))
+		lowest, isNew, err := e.findLowestNewVersion(ctx, key, unlogged.SelectKey(key), findLastUnfinishedTime(lists, key))
 		if err != nil {
 			return err
 		}
@@ -134,8 +158,25 @@ func (e *Eraser) adoptUnloggedErasures(ctx context.Context, log *erasureLog) err
 	return e.saveLog(*log)
 }
 
-// findLowestNewVersion reports whether each value of key has followed erasures, and returns its lowest known version.
-func (e *Eraser) findLowestNewVersion(ctx context.Context, key string, erasures bulk.Erasures) (lowest wire.Version, isNew bool, err error) {
+// findLastUnfinishedTime returns the servers' time of the last version of the list of erasures, among lists,
+// at which an erasure of key had yet to finish. Unlike the erasure's own times, it does not depend on the administrator's clock.
+func findLastUnfinishedTime(lists []records.ArchivedVersion, key string) (last time.Time) {
+	for _, list := range lists {
+		if list.Plaintext == nil {
+			continue
+		}
+		listed, _, _ := bulk.DecodeState[bulk.Erasures](*list.Plaintext) // A damaged list names no erasure.
+		if !listed.SelectKey(key).SelectUnfinished().IsEmpty() && list.Time.After(last) {
+			last = list.Time
+		}
+	}
+	return last
+}
+
+// findLowestNewVersion reports whether each value of key has followed erasures and unfinishedAt, and returns its lowest known version.
+func (e *Eraser) findLowestNewVersion(
+	ctx context.Context, key string, erasures bulk.Erasures, unfinishedAt time.Time,
+) (lowest wire.Version, isNew bool, err error) {
 	var finishedAt int64
 	for _, erasure := range erasures.ListErasures() {
 		finishedAt = max(finishedAt, erasure.FinishedAt)
@@ -151,7 +192,8 @@ func (e *Eraser) findLowestNewVersion(ctx context.Context, key string, erasures 
 	versions, err := e.listArchivedVersions(ctx, key)
 	lowest = current.Version
 	for _, version := range versions {
-		if version.Time.UnixMicro() <= finishedAt || (version.Plaintext != nil && mayBeErasedCopy(*version.Plaintext)) {
+		mayPrecedeErasure := version.Time.UnixMicro() <= finishedAt || !version.Time.After(unfinishedAt)
+		if mayPrecedeErasure || (version.Plaintext != nil && mayBeErasedCopy(*version.Plaintext)) {
 			return lowest, false, err
 		}
 		if version.IsCommitted {

@@ -93,8 +93,18 @@ func (e *Eraser) checkKeptEntries(ctx context.Context, state bulk.ErasedState, s
 // gets the lists before import's own records, which are stateKeys, lose the patients, so a repetition still knows them.
 func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, state bulk.ErasedState, stateKeys map[string]bool) error {
 	found, err := e.findDepartures(ctx, state.Patients, stateKeys)
+	keys := found.listUnrecordedKeys(state, log)
+	for key, departure := range found.departures {
+		isAffected := !departure.SparesImports
+		if err == nil && !isAffected {
+			isAffected, err = e.mayHaveEarlierEdit(ctx, key, departure)
+		}
+		if isAffected {
+			keys = append(keys, key)
+		}
+	}
 	if err == nil {
-		err = e.logFormerLists(ctx, log, slices.AppendSeq(found.listUnrecordedKeys(state, log), maps.Keys(found.departures)), found.departures)
+		err = e.logFormerLists(ctx, log, keys, found.departures)
 	}
 	isErased := func(patient erasurelist.SourcePatient) bool { return slices.Contains(state.Patients, patient) }
 	for key := range found.recordKeys {

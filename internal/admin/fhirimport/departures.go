@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
@@ -46,14 +45,14 @@ func (s *bindingStage) storeDepartures(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	editedLists, err := s.findEditedETags(ctx, listKeys)
+	otherLists, err := s.findOtherETags(ctx, listKeys)
 	if err != nil {
 		return err
 	}
 	return bulk.RunTasks(ctx, s.options.Options, func(_ context.Context, submit bulk.SubmitFunc) error {
 		for _, chartID := range slices.Sorted(maps.Keys(listKeys)) {
 			err := submit(bulk.Task{Run: func(ctx context.Context) error {
-				return s.storeChartDepartures(ctx, chartID, listKeys[chartID], hasConflict, editedLists[chartID])
+				return s.storeChartDepartures(ctx, chartID, listKeys[chartID], hasConflict, otherLists[chartID])
 			}})
 			if err != nil {
 				return err
@@ -63,16 +62,16 @@ func (s *bindingStage) storeDepartures(ctx context.Context) error {
 	})
 }
 
-// findEditedETags returns, by chart ID and key, the ETags of the other lists that clients have written in the charts of
-// listKeys. Their earlier values may be about the patients too, whatever a reviewer has seen in the current ones.
-func (s *bindingStage) findEditedETags(ctx context.Context, listKeys map[string][]string) (map[string]map[string]erasurelist.ETag, error) {
+// findOtherETags returns, by chart ID and key, the ETags of the other lists in the charts of listKeys.
+// Clients' earlier values of those may be about the patients too, whatever a reviewer has seen in the current ones.
+func (s *bindingStage) findOtherETags(ctx context.Context, listKeys map[string][]string) (map[string]map[string]erasurelist.ETag, error) {
 	etags := map[string]map[string]erasurelist.ETag{}
 	for chartID := range listKeys {
 		etags[chartID] = map[string]erasurelist.ETag{}
 	}
 	err := s.visitChartLists(ctx, slices.Sorted(maps.Keys(listKeys)), func(_ context.Context, key string, list records.Record) error {
 		chartID := chart.ParsePatientID(key)
-		if !slices.Contains(listKeys[chartID], key) && !provenance.Decode(bulk.GetPlaintext(list)).IsImported {
+		if !slices.Contains(listKeys[chartID], key) {
 			s.stageMutex.Lock()
 			defer s.stageMutex.Unlock()
 			etags[chartID][key] = erasurelist.NewETag(list.Version)
@@ -82,11 +81,11 @@ func (s *bindingStage) findEditedETags(ctx context.Context, listKeys map[string]
 	return etags, err
 }
 
-// storeChartDepartures takes the keys of the source's lists in the chart, and the chart's result of findEditedETags.
+// storeChartDepartures takes the keys of the source's lists in the chart, and the chart's result of findOtherETags.
 func (s *bindingStage) storeChartDepartures(
-	ctx context.Context, chartID string, listKeys []string, hasConflict map[string]bool, editedLists map[string]erasurelist.ETag,
+	ctx context.Context, chartID string, listKeys []string, hasConflict map[string]bool, otherLists map[string]erasurelist.ETag,
 ) error {
-	etags := map[string]erasurelist.ETag{}
+	etags := maps.Clone(otherLists)
 	for _, key := range listKeys {
 		list, err := s.store.ReadIfDecryptable(ctx, key)
 		if err != nil {
@@ -100,21 +99,19 @@ func (s *bindingStage) storeChartDepartures(
 			departures.Lists = map[string]erasurelist.Departure{}
 		}
 		for key, etag := range etags {
-			patients := departures.Lists[key].Patients
+			earlier, hasEarlier := departures.Lists[key]
+			patients := earlier.Patients
 			for _, patient := range s.departures[chartID] {
 				if !slices.Contains(patients, patient) {
 					patients = append(patients, patient)
 				}
 			}
+			_, isOther := otherLists[key]
 			departures.Lists[key] = erasurelist.Departure{
-				ClusterID: s.ClusterID, ETag: etag, Patients: patients, Generation: s.getGeneration(key), KeepsEntries: hasConflict[key],
+				ClusterID: s.ClusterID, ETag: etag, Patients: patients, Generation: s.getGeneration(key),
+				KeepsEntries:  hasConflict[key] || (isOther && earlier.KeepsEntries),
+				SparesImports: isOther && (!hasEarlier || earlier.SparesImports),
 			}
-		}
-		if departures.EditedLists == nil {
-			departures.EditedLists = map[string]erasurelist.Departure{}
-		}
-		for key, etag := range editedLists {
-			departures.EditedLists[key] = erasurelist.Departure{ClusterID: s.ClusterID, ETag: etag, Generation: s.getGeneration(key)}
 		}
 		next.Value, err = bulk.EncodeState(&departures)
 		return next, err

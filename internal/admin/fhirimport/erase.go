@@ -29,7 +29,9 @@ type chartEraser struct {
 	mutex     sync.Mutex // guards the following
 	listKeys  map[string]bool
 	stateKeys map[string]bool
-	leavers   map[string]map[fhir.SourcePatient]bool // by source, the patients that have left an erased chart
+	// erasedPatients were bound to the charts of erasures when those were erased.
+	erasedPatients map[erasurelist.SourcePatient]bool
+	leavers        map[string]map[fhir.SourcePatient]bool // by source, the patients that have left an erased chart
 	// See bulk.ErasedState for the following.
 	boundPatients, formerLists, conflictedLists map[string][]erasurelist.SourcePatient
 }
@@ -56,7 +58,7 @@ func (c *Cluster) EraseCharts(
 		conflictedLists: map[string][]erasurelist.SourcePatient{},
 	}
 	registered, err := readSources(ctx, e.store, "")
-	if err = cmp.Or(err, e.findLeavers(ctx)); err != nil {
+	if err = cmp.Or(err, e.findLeavers(ctx), e.findErasedPatients(ctx)); err != nil {
 		return err
 	}
 	var sources []*sourceEraser
@@ -155,11 +157,21 @@ func (s *sourceEraser) fenceCommand(ctx context.Context) error {
 // findShards finds the ledgers and the bindings of the erased charts.
 func (s *sourceEraser) findShards(ctx context.Context) error {
 	unlistedLeavers := maps.Clone(s.leavers[s.name]) // those without a binding
+	var formerPatients []chartPatient
 	err := visitShards(ctx, s.store.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
-		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.name, shard))
+		record, err := s.readRecord(ctx, formatShardKey(s.name, shard))
+		if err != nil {
+			return 0, err
+		}
+		stored, encodedBytes, err := bulk.DecodeState[ledgerShard](record.Plaintext)
+		if err != nil {
+			return 0, bulk.DescribeRecordError(formatShardKey(s.name, shard), err)
+		}
+		isRestored := provenance.Decode(record.Plaintext).BackupTime != 0
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		for key := range stored.Ledgers {
+		for key, ledger := range stored.Ledgers {
+			formerPatients = append(formerPatients, listFormerPatients(key, ledger)...)
 			if s.erasures.HasChartKey(key) {
 				s.listKeys[key] = true
 				s.shards.AddShard(shard)
@@ -168,6 +180,9 @@ func (s *sourceEraser) findShards(ctx context.Context) error {
 		for patient, binding := range stored.Bindings {
 			delete(unlistedLeavers, patient)
 			if !binding.BelongsToCharts(s.erasures.HasPatient) && !s.isUnboundFromErasedChart(patient, binding) {
+				if isRestored && s.isErasedPatient(patient, binding) { // The backup precedes its move into the erased chart.
+					s.formerCharts[patient] = nil
+				}
 				continue
 			}
 			s.shards.AddShard(shard)
@@ -184,13 +199,33 @@ func (s *sourceEraser) findShards(ctx context.Context) error {
 	for patient := range unlistedLeavers {
 		s.formerCharts[patient] = nil
 	}
+	for _, former := range formerPatients { // A binding forgets a chart after an undo, and after ten runs.
+		if chartIDs, isErased := s.formerCharts[former.patient]; isErased {
+			s.formerCharts[former.patient] = append(slices.Clip(chartIDs), former.chartID)
+		}
+	}
 	return err
 }
 
-// isUnboundFromErasedChart reports whether patient has no chart, and was last in an erased one.
+// isErasedPatient reports whether patient was erased, and binding has no confirmation that could have admitted it again.
+func (s *sourceEraser) isErasedPatient(patient fhir.SourcePatient, binding identity.Binding) bool {
+	return s.erasedPatients[newSourcePatient(s.name, patient)] && binding.ConfirmedDigest == 0
+}
+
+// findErasedPatients sets e.erasedPatients.
+func (e *chartEraser) findErasedPatients(ctx context.Context) error {
+	listed, err := e.store.ReadErasures(ctx)
+	e.erasedPatients = e.erasures.Merge(bulk.Erasures{SourcePatients: listed.SourcePatients}).CollectSourcePatients()
+	return err
+}
+
+// isUnboundFromErasedChart reports whether patient has no chart, and was last in an erased one, or was erased before a restore.
 func (s *sourceEraser) isUnboundFromErasedChart(patient fhir.SourcePatient, binding identity.Binding) bool {
 	if len(binding.ListHeldCharts()) > 0 {
 		return false
+	}
+	if binding.ClaimedChartID == "" && s.isErasedPatient(patient, binding) {
+		return true
 	}
 	for _, revision := range slices.Backward(binding.History) {
 		if revision.Previous.ChartID != "" {

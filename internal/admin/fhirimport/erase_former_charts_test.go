@@ -179,6 +179,35 @@ func TestRestoreReturnsTheFormerChartFromABackupThatFollowsTheMove(t *testing.T)
 	target.checkIncompleteMark(formatKey(2), false)
 }
 
+// s1erase-5
+func TestRestoredUndoLogHasNoErasedPatientInTheFormerChart(t *testing.T) {
+	f := newMisfiledFixture(t)
+	f.checkConflicts(f.addPatientMap(f.newImport("north", formatAllergy("a", 7, "secret-2")), "7,2")) // Its undo log has the former entry.
+	earlier := f.beginBackup().Finish()
+	f.movePatient()
+	f.erasePatient()
+	target, restorer := f.newRestorer(t)
+	if _, err := restorer.Restore(t.Context(), earlier, backup.RestoreOptions{}); !errors.Is(err, backup.ErrMarkedLists) {
+		requireNoError(t, err)
+	}
+	target.checkErased()
+
+	_, err := target.unbindPatientOfNorth("7")
+	requireNoError(t, err)
+	_, err = target.newEraser(restorer.ErasureLogPath).Erase(t.Context(), patientRequest)
+	requireNoError(t, err)
+	target.checkNoBinding()
+}
+
+func (c *testCluster) checkNoBinding() {
+	c.t.Helper()
+	key := formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("7")))
+	shard, _, err := bulk.DecodeState[ledgerShard](c.Memory.Records[key].Plaintext)
+	if len(shard.Bindings) > 0 || err != nil {
+		c.t.Errorf("the bindings are %v, error %v; expected no binding", shard.Bindings, err)
+	}
+}
+
 func TestRestoredLedgerHasNoErasedPatientInTheFormerChart(t *testing.T) {
 	knownbug.ExpectFailure(t, "s1erase-5", "expected no binding", func(t *testing.T) {
 		f := newMisfiledFixture(t)
@@ -188,11 +217,7 @@ func TestRestoredLedgerHasNoErasedPatientInTheFormerChart(t *testing.T) {
 		if _, err := restorer.Restore(t.Context(), f.earlier, backup.RestoreOptions{}); !errors.Is(err, backup.ErrMarkedLists) {
 			requireNoError(t, err)
 		}
-		key := formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("7")))
-		shard, _, err := bulk.DecodeState[ledgerShard](target.Memory.Records[key].Plaintext)
-		if len(shard.Bindings) > 0 || err != nil {
-			t.Errorf("the bindings are %v, error %v; expected no binding", shard.Bindings, err)
-		}
+		target.checkNoBinding()
 	})
 }
 

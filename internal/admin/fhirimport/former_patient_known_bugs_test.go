@@ -46,26 +46,22 @@ func TestNoClockLetsOverwriteReturnADeletedPatientsList(t *testing.T) {
 	t.Parallel()
 	t.Run("slow clock", func(t *testing.T) { checkOverwriteAfterADeletion(t, -time.Hour) })
 	t.Run("fast clock", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "erasure-model-2", "is in another person's chart", func(t *testing.T) {
-			checkOverwriteAfterADeletion(t, time.Hour)
-		})
+		checkOverwriteAfterADeletion(t, time.Hour)
 	})
 }
 
 // s2ops-17: clients read every archived value of a list that Departures.Lists does not name.
 func TestHistoryWithholdsAClientsListFromBeforeADeparture(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "s2ops-17", "no departure withholds the history", func(t *testing.T) {
-		f := newMisfiledFixture(t)
-		f.movePatient()
-		store := &bulk.StateStore{Cluster: f.Connection}
-		departures, _, err := bulk.ReadState[erasurelist.Departures](t.Context(), store, records.FormatDeparturesKey("2"))
-		requireNoError(t, err)
-		if _, isWithheld := departures.Lists[formatKey(2)]; !isWithheld {
-			t.Fatalf("the departures lack the source's list %s", formatKey(2))
-		}
-		if _, isWithheld := departures.Lists[clientListKey]; !isWithheld {
-			t.Errorf("no departure withholds the history of %s", clientListKey)
-		}
-	})
+	f := newMisfiledFixture(t)
+	f.movePatient()
+	store := &bulk.StateStore{Cluster: f.Connection}
+	departures, _, err := bulk.ReadState[erasurelist.Departures](t.Context(), store, records.FormatDeparturesKey("2"))
+	requireNoError(t, err)
+	if _, isWithheld := departures.Lists[formatKey(2)]; !isWithheld {
+		t.Fatalf("the departures lack the source's list %s", formatKey(2))
+	}
+	if _, isWithheld := departures.Lists[clientListKey]; !isWithheld {
+		t.Errorf("no departure withholds the history of %s", clientListKey)
+	}
 }

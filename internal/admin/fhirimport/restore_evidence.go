@@ -35,6 +35,8 @@ type chartEvidence struct {
 	// vacatedLists has the provenance of the backup's lists that a departure may have left without entries, by key.
 	vacatedLists     map[string]provenance.Provenance
 	hasPatientRecord bool // in the backup
+	// departureTimes has those of the backup's lists, by key. Only an overwrite sets it.
+	departureTimes map[string]int64
 	// joinedSources have an entry in the surviving Patient record, but none in the backup's.
 	joinedSources []string
 	// mayHaveRejoined means that a source with an entry in both has overlapped the export.

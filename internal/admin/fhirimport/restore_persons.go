@@ -89,6 +89,9 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			if hasOverlap && isList {
 				s.addOverlappedList(record.Plaintext, overlappedSources)
 			}
+			if departedAt := provenance.Decode(record.Plaintext).GetDepartureTime(); s.Overwrite && departedAt != 0 {
+				s.addSavedDeparture(record.Key, departedAt)
+			}
 			if hasOverlap && getListDepartureTime(record.Plaintext) > s.BackupTime {
 				s.vacatedCharts.Store(chart.ParsePatientID(record.Key), true)
 			}

@@ -129,11 +129,38 @@ func (s *ledgerGuard) isVacatedForClient(ctx context.Context, key string) (bool,
 			continue
 		}
 		list, err := s.store.ReadIfDecryptable(ctx, listKey)
-		if err != nil || provenance.Decode(list.Plaintext).GetDepartureTime() > s.BackupTime {
+		if err != nil || s.mayHaveDepartedSinceBackup(listKey, list.Plaintext) {
 			return err == nil, err
 		}
 	}
 	return false, nil
+}
+
+func (s *ledgerGuard) addSavedDeparture(key string, departedAt int64) {
+	s.updateEvidence(chart.ParsePatientID(key), func(evidence *chartEvidence) {
+		if evidence.departureTimes == nil {
+			evidence.departureTimes = map[string]int64{}
+		}
+		evidence.departureTimes[key] = departedAt
+	})
+}
+
+// mayHaveDepartedSinceBackup compares the departure time of the cluster's list with key with that of the backup's, and
+// with no clock. A departure that the backup has may be from during the export if that has overlapped the list's source.
+func (s *ledgerGuard) mayHaveDepartedSinceBackup(key string, list envelope.Plaintext) bool {
+	current := provenance.Decode(list)
+	savedTime := s.getEvidence(chart.ParsePatientID(key)).departureTimes[key]
+	return current.GetDepartureTime() != 0 && (savedTime != current.GetDepartureTime() || s.hasOverlappedWriter(current))
+}
+
+// hasOverlappedWriter reports whether a source whose import has overlapped the export has written list.
+func (s *ledgerGuard) hasOverlappedWriter(list provenance.Provenance) bool {
+	for source := range s.SourceStates {
+		if !s.isConsistent(source) && list.GetMark(source) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // emptiesPatientsList reports whether the backup's list with key was vacated or filled during the export, and its chart has a Patient.
@@ -216,12 +243,7 @@ func (s *ledgerGuard) findFirstPatients(ctx context.Context) error {
 	})
 }
 
-// wasRemovedDuringExport reports whether saved, a Patient record of the backup, has lost its last entry since the export began.
+// wasRemovedDuringExport reports whether saved, a Patient record of the backup, may have lost its last entry since the export began.
 func (s *ledgerGuard) wasRemovedDuringExport(saved envelope.Plaintext) bool {
-	for source := range s.SourceStates {
-		if !s.isConsistent(source) && provenance.Decode(saved).GetMark(source) > s.BackupTime {
-			return !chart.HasEntries(saved.Value)
-		}
-	}
-	return false
+	return s.hasOverlappedWriter(provenance.Decode(saved)) && !chart.HasEntries(saved.Value)
 }

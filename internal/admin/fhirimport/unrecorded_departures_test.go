@@ -29,13 +29,11 @@ func TestHistoryWithholdsAPatientWhomAnEarlierReleaseMoved(t *testing.T) {
 
 // s1erase-4: an undo leaves no trace of the former chart in the binding.
 func TestErasureFindsTheChartThatAnEarlierReleasesUndoHasVacated(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1erase-4", "the log lacks the former list", func(t *testing.T) {
-		f := newMisfiledFixture(t)
-		_, err := f.undoRun("north-1")
-		requireNoError(t, err)
-		delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
-		f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,0"))
-		f.erasePatient()
-		checkFormerList(t, f.eraser.LogPath)
-	})
+	f := newMisfiledFixture(t)
+	_, err := f.undoRun("north-1")
+	requireNoError(t, err)
+	delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...), "7,0"))
+	f.erasePatient()
+	checkFormerList(t, f.eraser.LogPath)
 }

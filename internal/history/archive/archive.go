@@ -221,7 +221,7 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 	for index := range page.Entries {
 		entry := &page.Entries[index]
 		if entry.Event != wire.EventRead && entry.Event != wire.EventAnnouncement {
-			r := report{serverID, *entry, source.getLastCheckpoint().moment}
+			r := report{serverID: serverID, JournalEntry: *entry, notBefore: source.getLastCheckpoint().moment}
 			a.boundReportTime(&r, now)
 			facts := a.tally.addReport(clusterMap, r)
 			confirmed = append(confirmed, facts...)

@@ -46,6 +46,8 @@ type report struct {
 	wire.JournalEntry
 	// notBefore is a moment at which the server's journal did not have the entry yet.
 	notBefore moment
+	// isUnobserved means that the archive cannot tell when the journal has got the entry; see boundReportTime.
+	isUnobserved bool
 }
 
 // supports reports whether r is a vote for f.
@@ -141,7 +143,8 @@ func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confir
 		if f.kind == factTime {
 			requiredCount += clusterMap.Faults // The median then lies between two correct clocks.
 		}
-		if supporters := selectSupporters(clusterMap, votes.reports, f, requiredCount); supporters != nil {
+		supporters := selectSupporters(clusterMap, votes.reports, f, requiredCount)
+		if supporters != nil && (f.kind != factTime || isTimeDecided(supporters, clusterMap.Faults)) {
 			votes.facts = append(votes.facts, f)
 			f.unixNano = computeMedianTime(supporters)
 			confirmed = append(confirmed, confirmation{id, f, supporters, votes.notBefore})

@@ -1,24 +1,45 @@
 package archive
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file keeps the time of a version comparable with the archive's gaps. The five members that date a version may
 // be others than those whose clocks the archive measures, and a step may be undone between two measurements.
 
+// maxObservedPeriod is the longest period between two requests for a journal that dates the entries from it.
+const maxObservedPeriod = time.Minute
+
 // boundReportTime moves the time of r into the period in which its journal has got that entry, if it lies outside.
 // Only the host's clock and a group's median together overrule a server.
 func (a *Archive) boundReportTime(r *report, now time.Time) {
-	if !a.clock.agreesWithHost() {
-		return
-	}
 	// The clocks may have been set back since a checkpoint of an earlier process.
 	hasLowerBound := r.notBefore.Time.After(a.startedAt)
+	agreesWithHost := a.clock.agreesWithHost()
+	r.isUnobserved = !agreesWithHost || !hasLowerBound || now.Sub(r.notBefore.Time) > maxObservedPeriod
 	switch {
+	case !agreesWithHost:
 	case r.UnixNano > uint64(now.Add(clockTolerance).UnixNano()):
 		r.UnixNano = uint64(now.UnixNano())
 	case hasLowerBound && r.UnixNano < uint64(r.notBefore.Time.Add(-clockTolerance).UnixNano()):
 		r.UnixNano = uint64(r.notBefore.Time.UnixNano())
 	}
+}
+
+// isTimeDecided reports whether the median of reports, which are at least 2*faults+1, may date their version. Unless the
+// archive has observed the write, that many must agree with it, or there must be as many as a completed write has.
+func isTimeDecided(reports []report, faults int) bool {
+	if len(reports) > 3*faults || !slices.ContainsFunc(reports, func(r report) bool { return r.isUnobserved }) {
+		return true
+	}
+	median, agreeingCount := computeMedianTime(reports), 0
+	for index := range reports {
+		if unixNano := reports[index].UnixNano; max(unixNano, median)-min(unixNano, median) <= uint64(clockTolerance) {
+			agreeingCount++
+		}
+	}
+	return agreeingCount > 2*faults
 }
 
 // isTimeStored reports whether c repeats a time that an earlier process has stored, which had closer bounds.

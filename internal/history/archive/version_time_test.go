@@ -61,15 +61,20 @@ func TestWrongServerClocksDoNotMisdateAVersionBesideARunningArchive(t *testing.T
 	}
 }
 
+func checkWriteDuringAStop(t *testing.T, slowMemberCount int) {
+	g := steppedGroup{newTestGroup(t), slowMemberCount, -time.Hour}
+	a := g.openArchive()
+	writtenAt := time.Now()
+	g.writeValue(testRecord, 1)
+	a = a.restartAfterKill()
+	a.network = g
+	a.readJournals(allMembers)
+	a.checkTimeOfWrite(writtenAt)
+}
+
 func TestSlowServerClocksDoNotMisdateAVersionWhileTheArchiveIsStopped(t *testing.T) {
-	knownbug.ExpectFailure(t, "unobserved-clocks", "the version has the time", func(t *testing.T) {
-		g := steppedGroup{newTestGroup(t), 3, -time.Hour}
-		a := g.openArchive()
-		writtenAt := time.Now()
-		g.writeValue(testRecord, 1)
-		a = a.restartAfterKill()
-		a.network = g
-		a.readJournals(allMembers)
-		a.checkTimeOfWrite(writtenAt)
+	t.Run("three", func(t *testing.T) { checkWriteDuringAStop(t, 3) })
+	t.Run("four", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "unobserved-clocks", "the version has the time", func(t *testing.T) { checkWriteDuringAStop(t, 4) })
 	})
 }
