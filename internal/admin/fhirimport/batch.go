@@ -54,7 +54,7 @@ type listUpdate struct {
 func (r *importRun) newListUpdate(ctx context.Context, list plan.List) (update *listUpdate, err error) {
 	update = &listUpdate{List: list, isBlocked: r.bindings.blocked.HasList(list.Key)}
 	if update.isBlocked {
-		update.Checks = merge.Checks{BlockedLinks: list.Checks.BlockedLinks} // an undo plans its Medications for every list
+		update.Checks = merge.Checks{StatedLinks: list.Checks.StatedLinks} // an undo plans its Medications for every list
 	}
 	for _, change := range list.Changes {
 		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(r.source.Name, change.Name), change.Text)
@@ -118,7 +118,8 @@ func (b *batch) storeResults(ctx context.Context) error {
 			writes = append(writes, list)
 		}
 		list.storedLedger = list.result.Ledger
-		hasNewLedger := len(list.result.Ledger.Rows) > 0 && !reflect.DeepEqual(list.result.Ledger, list.ledger)
+		hasContent := len(list.result.Ledger.Rows) > 0 || list.result.Ledger.HasPatientMerge()
+		hasNewLedger := hasContent && !reflect.DeepEqual(list.result.Ledger, list.ledger)
 		if list.needsWrite || list.result.IsAheadOfLedger || hasNewLedger {
 			ledgers[list.Key], steps = list.result.Ledger, append(steps, list.result.Steps...)
 		}

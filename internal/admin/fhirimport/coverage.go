@@ -19,8 +19,6 @@ import (
 type period struct {
 	Since, Until  int64
 	SelectionHash uint64 // of the export that ends at Until (see fhir.Request.HashSelection), or 0 if that is unknown
-	ScopeHash     uint64 // of that export (see fhir.Request.HashScope), or 0 if that is unknown
-	ImportedAt    int64  // when the first import of that export finished, by the importing host's clock, or 0
 }
 
 // coverage has, by resource type, the sorted and disjoint periods whose changes were imported.
@@ -49,9 +47,6 @@ func mergePeriods(periods []period) (merged []period) {
 		if last := len(merged) - 1; last >= 0 && next.Since <= merged[last].Until {
 			if next.Until >= merged[last].Until {
 				next.Since = merged[last].Since
-				if next.Until == merged[last].Until {
-					next.ImportedAt = cmp.Or(merged[last].ImportedAt, next.ImportedAt)
-				}
 				merged[last] = next
 			}
 		} else {
@@ -71,15 +66,10 @@ func (c coverage) findEnd(resourceType string) int64 {
 
 // findSelection returns the SelectionHash of the last export of resourceType, or 0.
 func (c coverage) findSelection(resourceType string) uint64 {
-	return c.findLastPeriod(resourceType).SelectionHash
-}
-
-// findLastPeriod returns the zero period if resourceType has none.
-func (c coverage) findLastPeriod(resourceType string) period {
 	if periods := c[resourceType]; len(periods) > 0 {
-		return periods[len(periods)-1]
+		return periods[len(periods)-1].SelectionHash
 	}
-	return period{}
+	return 0
 }
 
 // deriveCoverage gives a state of an earlier format its coverage. That format has the times of the exports but
@@ -121,17 +111,6 @@ func (s *sourceState) getCoverage(runs []run) coverage {
 func (s *sourceState) addCoverage(runNumber int64, added coverage) {
 	current := s.findRun(runNumber)
 	current.Coverage = mergeCoverage(current.Coverage, added)
-}
-
-// setImportTime gives the periods of the run with runNumber their ImportedAt, unless they have one.
-func (s *sourceState) setImportTime(runNumber int64, now time.Time) {
-	if finished := s.findRun(runNumber); finished != nil {
-		for _, periods := range finished.Coverage {
-			for index := range periods {
-				periods[index].ImportedAt = cmp.Or(periods[index].ImportedAt, now.UnixMicro())
-			}
-		}
-	}
 }
 
 // listCoveredTypes returns the types whose changes the export has. Without a _type, those are all of the source's.
@@ -189,10 +168,8 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 	for _, resourceType := range types {
 		previousHash := imported.findSelection(resourceType)
 		covered.SelectionHash = previousHash
-		covered.ScopeHash = imported.findLastPeriod(resourceType).ScopeHash
 		if r.options.Request != nil {
 			covered.SelectionHash = r.options.Request.HashSelection(resourceType)
-			covered.ScopeHash = r.options.Request.HashScope(resourceType)
 		}
 		if previousHash != 0 && covered.SelectionHash != previousHash && !r.plan.Options.IsComplete {
 			continue // the export lacks the changes of the other resources

@@ -1,7 +1,6 @@
 package fhirimport
 
 import (
-	"cmp"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -12,8 +11,9 @@ import (
 
 // This file tells a reader whether an empty list is an answer. See journal/exported-types.md.
 
-// ListSourcesWithoutType returns the sources of the entries of patient, a chart's Patient list, unless one of them has
-// exported its resources of resourceType. readValue returns the value of a record, which is empty if that is absent.
+// ListSourcesWithoutType returns nil if an empty list of resourceType is an answer for patient, a chart's Patient list:
+// a source of its entries exports that type, and each that does has covered the patient. Otherwise it returns sources
+// that have not. readValue returns the value of a record, which is empty if that is absent.
 func ListSourcesWithoutType(
 	patient envelope.Plaintext, resourceType string, readValue func(key string) ([]byte, error),
 ) (sources []string, err error) {
@@ -21,92 +21,94 @@ func ListSourcesWithoutType(
 	if bundle == nil {
 		return nil, nil
 	}
+	marks := provenance.Decode(patient)
+	isProven := false
 	for _, entry := range bundle.Entries {
 		source := entry.GetSourceName()
-		if source == "" || slices.Contains(sources, source) {
+		if source == "" {
 			continue
 		}
 		record := envelope.Plaintext{Key: formatSourceKey(source)}
-		if record.Value, err = readValue(record.Key); err != nil || len(record.Value) == 0 {
+		if record.Value, err = readValue(record.Key); err != nil {
 			return nil, err
 		}
-		state, _, err := bulk.DecodeState[sourceState](record)
-		if err != nil || state.hasExportedType(resourceType, getPatientAge(patient, entry)) {
-			return nil, err
+		var state sourceState
+		if len(record.Value) > 0 {
+			if state, _, err = bulk.DecodeState[sourceState](record); err != nil {
+				return nil, err
+			}
 		}
-		sources = append(sources, source)
+		parts := state.listEvidence()
+		if len(selectProofs(parts, resourceType)) == 0 {
+			sources = append(sources, source)
+			continue
+		}
+		for _, arrival := range listPossibleArrivals(parts, marks, source) {
+			if !coversPatient(parts, resourceType, arrival, fhir.FindLastUpdated(entry.GetResource())) {
+				return []string{source}, nil
+			}
+		}
+		isProven = true
+	}
+	if isProven {
+		return nil, nil
 	}
 	return sources, nil
 }
 
-// patientAge has the latest times at which a source's patient may have been new, in Unix microseconds, or 0.
-type patientAge struct {
-	updatedAt  int64 // by the source's clock
-	importedAt int64 // by the importing host's clock
-}
-
-// getPatientAge returns the age of entry, which is in the Patient list patient.
-func getPatientAge(patient envelope.Plaintext, entry *fhir.Entry) patientAge {
-	return patientAge{
-		updatedAt:  fhir.FindLastUpdated(entry.GetResource()),
-		importedAt: provenance.Decode(patient).GetMark(entry.GetSourceName()),
+// listPossibleArrivals returns the arrival in marks, the provenance of a Patient list. Without one, the patient may have
+// come with any export of Patients: of an earlier release if that has written the list, and else after a blind write.
+func listPossibleArrivals(parts []evidence, marks provenance.Provenance, source string) []provenance.Arrival {
+	if arrival := marks.GetArrival(source); arrival.RunNumber != 0 {
+		return []provenance.Arrival{arrival}
 	}
-}
-
-// mayPrecede reports whether the export that ends p may precede a patient of the given age. lastPatients is the period
-// of the source's last export of Patients. Only manifests date two exports reliably.
-func (p period) mayPrecede(age patientAge, lastPatients period) bool {
-	if p.ScopeHash == 0 || lastPatients.ScopeHash == 0 || lastPatients.Until <= p.Until {
-		return false
-	}
-	if age.updatedAt != 0 {
-		return age.updatedAt > p.Until
-	}
-	return p.ImportedAt != 0 && age.importedAt > p.ImportedAt
-}
-
-// hasExportedType reports whether the lists have all resources of resourceType that the source had at some time when
-// it had a patient of the given age.
-func (s *sourceState) hasExportedType(resourceType string, age patientAge) bool {
-	recordsTypes := func(r run) bool { return r.Coverage[otherTypes] != nil }
-	if s.Coverage[otherTypes] == nil && !slices.ContainsFunc(s.Runs, recordsTypes) {
-		return true // see otherTypes
-	}
-	runs := slices.DeleteFunc(slices.Clone(s.Runs), run.isUndone)
-	// A source's only run writes each Patient after its lists. A later one may add a type to charts that have one.
-	if len(runs) > 1 || len(s.Coverage) > 0 {
-		runs = slices.DeleteFunc(runs, func(r run) bool {
-			return slices.ContainsFunc(s.Problems, func(problem sourceProblem) bool {
-				return problem.Kind == problemInterruptedImport && problem.RunNumber == r.Number
-			})
-		})
-	}
-	// The coverage of an expired run can no longer be told from that of the others.
-	if slices.ContainsFunc(s.listInterruptedImports(), func(problem sourceProblem) bool {
-		return s.findRun(problem.RunNumber) == nil && slices.Contains(problem.Types, resourceType)
-	}) {
-		return false
-	}
-	imported := s.getCoverage(runs)
-	complete, hasComplete := s.getLastComplete(runs)[resourceType]
-	if periods := imported[resourceType]; !hasComplete && (len(periods) == 0 || periods[0].Since != 0) {
-		resourceType = otherTypes
-		if imported.findEnd(otherTypes) == 0 {
-			return false
+	var all, legacy []provenance.Arrival
+	for _, part := range parts {
+		if part.Arrival.RunNumber != 0 {
+			all = append(all, part.Arrival)
+		}
+		if part.LegacyArrival.RunNumber != 0 {
+			legacy = append(legacy, part.LegacyArrival)
 		}
 	}
-	last := imported.findLastPeriod(resourceType)
-	if last.ImportedAt != 0 && complete.Time == 0 && complete.ModifiedAt > last.ImportedAt {
-		return true // --empty-type has followed the last export
+	switch {
+	case len(legacy) > 0 && marks.GetMark(source) != 0:
+		return legacy
+	case len(all) > 0:
+		return all
 	}
-	return imported.selectsAllPatients(resourceType) && !last.mayPrecede(age, s.getCoverage(s.Runs).findLastPeriod("Patient"))
+	return []provenance.Arrival{{RunNumber: firstRunNumber, ScopeHash: irregularScope}}
 }
 
-// selectsAllPatients reports whether the last export of resourceType had at most a _typeFilter on a status, and no
-// Group other than that of the source's Patients. Without a manifest, the operator vouches for that.
-func (c coverage) selectsAllPatients(resourceType string) bool {
-	hash, patientHash := c.findLastPeriod(resourceType).ScopeHash, c.findLastPeriod("Patient").ScopeHash
-	// Release 0.6.0 has stored only the SelectionHash of the Patients.
-	patientHash = cmp.Or(patientHash, c.findSelection("Patient"))
-	return hash == 0 || hash == (fhir.Request{}).HashScope(resourceType) || hash == patientHash
+// coversPatient reports whether an unbroken chain of exports of resourceType has had all resources of a patient, from
+// the beginning until its arrival or later. updatedAt is the meta.lastUpdated of its Patient, or 0.
+func coversPatient(parts []evidence, resourceType string, arrival provenance.Arrival, updatedAt int64) bool {
+	chain, isUnbroken := findChain(selectProofs(parts, resourceType), arrival)
+	switch {
+	case !isUnbroken:
+		return false
+	case chain.IsEmptyType:
+		return true
+	case chain.ScopeHash == serverScope && arrival.ScopeHash == irregularScope:
+		return chain.Complete.follows(arrival)
+	case chain.ScopeHash == serverScope:
+		return chain.End.follows(arrival) || (updatedAt != 0 && updatedAt <= chain.End.Time)
+	case chain.ScopeHash == arrival.ScopeHash:
+		return chain.Members.follows(arrival)
+	}
+	// A later complete export of the Group's Patients would have removed the patient unless that is a member.
+	members, _ := findChain(selectProofs(parts, "Patient"), arrival)
+	lastComplete := provenance.Arrival{RunNumber: members.Complete.RunNumber, Time: members.Complete.Time}
+	return members.ScopeHash == chain.ScopeHash && members.Complete.follows(arrival) && chain.Members.follows(lastComplete)
+}
+
+// findChain is chainProofs for the proofs that hold for a patient with the given arrival.
+func findChain(proofs []proof, arrival provenance.Arrival) (chain proof, isUnbroken bool) {
+	// A run writes the Patients that it adds after all other lists.
+	isPending := func(p proof) bool { return !p.IsFinished && p.End.RunNumber != arrival.RunNumber }
+	chain, detached := chainProofs(slices.DeleteFunc(slices.Clone(proofs), isPending))
+	// An unfinished complete export may already have removed the entries that it does not select.
+	newest, _ := chainProofs(proofs)
+	isNarrowed := newest.ScopeHash != chain.ScopeHash && newest.ScopeHash != serverScope
+	return chain, chain.End.RunNumber != 0 && len(detached) == 0 && !isNarrowed
 }

@@ -8,21 +8,30 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
 )
 
-// checkExported checks whether an empty allergy list is an answer for patient 0.
-func (c *testCluster) checkExported(expected bool) {
+// listSourcesWithoutAllergies returns the result of ListSourcesWithoutType for the chart with chartID.
+func (c *testCluster) listSourcesWithoutAllergies(chartID int) []string {
 	c.t.Helper()
 	readValue := func(key string) ([]byte, error) {
 		record, err := c.Records.Read(c.t.Context(), key)
 		return record.Value, err
 	}
-	patient, err := c.Records.Read(c.t.Context(), formatListKey(0, patientType))
+	patient, err := c.Records.Read(c.t.Context(), formatListKey(chartID, patientType))
 	requireNoError(c.t, err)
 	sources, err := ListSourcesWithoutType(patient.Plaintext, allergyType, readValue)
-	if err != nil || (len(sources) == 0) != expected {
-		c.t.Errorf("the sources without allergies are %q, error %v; expected an exported type: %t", sources, err, expected)
+	requireNoError(c.t, err)
+	return sources
+}
+
+// checkExported checks whether an empty allergy list is an answer for patient 0.
+func (c *testCluster) checkExported(expected bool) {
+	c.t.Helper()
+	if sources := c.listSourcesWithoutAllergies(0); (len(sources) == 0) != expected {
+		c.t.Errorf("the sources without allergies are %q; expected an exported type: %t", sources, expected)
 	}
 }
 
@@ -86,18 +95,53 @@ func TestMisdatedFirstExportCoversOnlyItsOwnTypes(t *testing.T) {
 	c.checkExported(false)
 }
 
-// 0.6 user-16: release 0.6.0 has not recorded whether an export had a _type.
-func TestKnownBugSourceOfAnEarlierReleaseCountsAsExportingEveryType(t *testing.T) {
-	knownbug.ExpectFailure(t, "0.6 user-16", "expected an exported type: false", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)).markComplete())
-		store := &bulk.StateStore{Cluster: c.Connection}
-		requireNoError(t, bulk.UpdateState(t.Context(), store, formatSourceKey("north"), func(state *sourceState) error {
-			delete(state.Runs[0].Coverage, otherTypes)
-			return nil
-		}))
-		c.checkExported(false)
+// dropEvidence gives the source north, and the Patient of chart 0, the form in which release 0.6.0 stores them.
+func (c *testCluster) dropEvidence() {
+	store := &bulk.StateStore{Cluster: c.Connection}
+	requireNoError(c.t, bulk.UpdateState(c.t.Context(), store, formatSourceKey("north"), func(state *sourceState) error {
+		state.Evidence = evidence{}
+		delete(state.Coverage, otherTypes)
+		for index := range state.Runs {
+			state.Runs[index].Evidence = evidence{}
+			delete(state.Runs[index].Coverage, otherTypes)
+		}
+		return nil
+	}))
+	_, err := c.Records.Update(c.t.Context(), formatListKey(0, patientType), func(current records.Record) (envelope.Plaintext, error) {
+		marks := provenance.Decode(current.Plaintext)
+		marks.SetArrival("north", provenance.Arrival{})
+		return marks.AttachToSuccessor(current.Plaintext, current.Version), nil
 	})
+	requireNoError(c.t, err)
+}
+
+// 0.6 user-16, s2chart-4
+func TestSourceOfAnEarlierReleaseProvesOnlyWhatItHasRecorded(t *testing.T) {
+	const patients, allergies = "$export?_type=Patient", "$export?_type=AllergyIntolerance"
+	for name, test := range map[string]struct {
+		allergyRequest        string
+		allergyDay            int
+		expected, afterChange bool
+	}{
+		"no export":    {"", 0, false, false},
+		"other Group":  {"Group/1/" + allergies, 3, false, false},
+		"older export": {allergies, 1, false, true},
+		"same day":     {allergies, 2, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newRequestImport(2, patients, formatPatient(0, "A", 1940)))
+			if test.allergyRequest != "" {
+				c.checkConflicts(c.newRequestImport(test.allergyDay, test.allergyRequest, formatAllergy("a", 1, "soy")))
+			}
+			c.dropEvidence()
+			c.checkExported(test.expected)
+			next := c.newRequestImport(4, "$export?_since=2026-01-01T00:00:00Z", formatPatient(2, "C", 1960))
+			next.AllowsGap = true
+			c.checkConflicts(next)
+			c.checkExported(test.afterChange)
+		})
+	}
 }
 
 func TestInterruptedFirstExportOfATypeIsNoAnswer(t *testing.T) {
@@ -251,4 +295,51 @@ func TestExportOfATypeIsNoAnswerForALaterPatient(t *testing.T) {
 			c.checkExported(true)
 		}
 	}
+}
+
+// s2import-2
+func TestMemberWhoJoinsInACompleteExportOfPatientsHasNoEmptyList(t *testing.T) {
+	c := newMemoryCluster(t)
+	first, second := addLastUpdated(formatPatient(1, "B", 1950), 1), addLastUpdated(formatPatient(0, "A", 1940), 1)
+	c.checkConflicts(c.newRequestImport(2, "Group/1/$export?_type=Patient,AllergyIntolerance", first, formatAllergy("a", 1, "soy")))
+	_, conflicts, err := c.runImport(t.Context(), c.newRequestImport(3, "Group/1/$export?_type=Patient", first, second))
+	if err == nil && len(conflicts) == 0 {
+		c.checkExported(false)
+	}
+}
+
+// s2import-7
+func TestGapOfATypeWithoutAFileLeavesNoAnswer(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newRequestImport(1, "$export?_format=json", formatPatient(1, "B", 1950)))
+	c.checkConflicts(c.newRequestImport(2, "$export?_since=2026-01-01T00:00:00Z",
+		formatPatient(0, "A", 1940), formatUnsupportedWarning("AllergyIntolerance was left out")))
+	if _, _, err := c.runImport(t.Context(), c.newRequestImport(3, "$export?_since=2026-01-02T00:00:00Z", formatPatient(2, "C", 1960))); err == nil {
+		c.checkExported(false)
+	}
+}
+
+// s2import-8
+func TestFilteredTypeWithoutAFileIsNoAnswer(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newRequestImport(1, "$export?_typeFilter=AllergyIntolerance%3Fcategory%3Dfood", formatPatient(0, "A", 1940)))
+	c.checkExported(false)
+}
+
+// s2import-9
+func TestPatientFromOutsideTheRegularExportsHasNoEmptyList(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newRequestImport(1, "$export?_type=Patient,AllergyIntolerance", formatPatient(1, "B", 1950), formatAllergy("a", 1, "soy")))
+	next := c.newRequestImport(3, "$export?_type=Patient", addLastUpdated(formatPatient(0, "A", 1940), 2))
+	next.input.IsComplete, next.AllowsGap = false, true
+	c.checkConflicts(next)
+	c.checkExported(false)
+}
+
+// s2chart-4
+func TestOlderExportCoversNoPatientThatWasImportedBeforeIt(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newRequestImport(4, "$export?_type=Patient", formatPatient(0, "A", 1940)))
+	c.checkConflicts(c.newRequestImport(2, "$export?_type=AllergyIntolerance", formatAllergy("a", 1, "soy")))
+	c.checkExported(false)
 }

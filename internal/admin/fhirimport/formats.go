@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/ledger"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
@@ -102,6 +103,7 @@ func (s *sourceState) ConvertToStored() any {
 		PartialBackupTimes: s.PartialBackupTimes,
 		UntimedBefore:      s.UntimedBefore,
 		Coverage:           encodeCoverage(s.Coverage),
+		Evidence:           encodeEvidence(s.Evidence),
 		HasCheckedBindings: s.HasCheckedBindings,
 		FirstVersionedRun:  s.FirstVersionedRun,
 	}
@@ -137,6 +139,7 @@ func decodeSource(stored ledger.Source) sourceState {
 		PartialBackupTimes: stored.PartialBackupTimes,
 		UntimedBefore:      stored.UntimedBefore,
 		Coverage:           decodeCoverage(stored.Coverage),
+		Evidence:           decodeEvidence(stored.Evidence),
 		HasCheckedBindings: stored.HasCheckedBindings,
 		FirstVersionedRun:  stored.FirstVersionedRun,
 	}
@@ -176,6 +179,30 @@ func decodeCoverage(stored map[string][]ledger.Period) coverage {
 	})
 }
 
+func encodeEvidence(value evidence) ledger.Evidence {
+	return ledger.Evidence{
+		IsRecorded: value.IsRecorded, Arrival: ledger.Arrival(value.Arrival), LegacyArrival: ledger.Arrival(value.LegacyArrival),
+		Proofs: ledger.ConvertSlice(value.Proofs, func(p proof) ledger.Proof {
+			return ledger.Proof{
+				Types: p.Types, ScopeHash: p.ScopeHash, Since: p.Since, IsFinished: p.IsFinished, IsEmptyType: p.IsEmptyType,
+				End: ledger.ProofEnd(p.End), Complete: ledger.ProofEnd(p.Complete), Members: ledger.ProofEnd(p.Members),
+			}
+		}),
+	}
+}
+
+func decodeEvidence(stored ledger.Evidence) evidence {
+	return evidence{
+		IsRecorded: stored.IsRecorded, Arrival: provenance.Arrival(stored.Arrival), LegacyArrival: provenance.Arrival(stored.LegacyArrival),
+		Proofs: ledger.ConvertSlice(stored.Proofs, func(p ledger.Proof) proof {
+			return proof{
+				Types: p.Types, ScopeHash: p.ScopeHash, Since: p.Since, IsFinished: p.IsFinished, IsEmptyType: p.IsEmptyType,
+				End: proofEnd(p.End), Complete: proofEnd(p.Complete), Members: proofEnd(p.Members),
+			}
+		}),
+	}
+}
+
 func encodeRun(value run) ledger.Run {
 	return ledger.Run{
 		Number:           value.Number,
@@ -193,6 +220,7 @@ func encodeRun(value run) ledger.Run {
 		UndoneAfter:      value.UndoneAfter,
 		FirstUndoneAfter: value.FirstUndoneAfter,
 		Coverage:         encodeCoverage(value.Coverage),
+		Evidence:         encodeEvidence(value.Evidence),
 	}
 }
 
@@ -213,6 +241,7 @@ func decodeRun(stored ledger.Run) run {
 		UndoneAfter:      stored.UndoneAfter,
 		FirstUndoneAfter: stored.FirstUndoneAfter,
 		Coverage:         decodeCoverage(stored.Coverage),
+		Evidence:         decodeEvidence(stored.Evidence),
 	}
 }
 

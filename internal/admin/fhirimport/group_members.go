@@ -11,7 +11,7 @@ import (
 	"pickett.example/maskstore/internal/chart"
 )
 
-// This file finds the patients who join a Group in an incremental export, which may lack their earlier resources.
+// This file finds the patients who join a Group in an export that may lack their earlier resources.
 
 // groupMembers is what one command knows about the Group of its export. bindingStage.stageMutex guards it.
 type groupMembers struct {
@@ -29,13 +29,13 @@ type chartPatient struct {
 	chartID string
 }
 
-// newGroupMembers returns nil unless the command imports an incremental export of a Group, and accepts no gap.
+// newGroupMembers returns nil unless the command imports an export of a Group that can add members, and accepts no gap.
 func (r *importRun) newGroupMembers() *groupMembers {
 	request := r.options.Request
-	if request == nil || !request.SelectsGroup() || r.plan.Options.IsComplete || r.options.AllowsGap {
+	imported := r.state.getCoverage(r.state.Runs)
+	if request == nil || !request.SelectsGroup() || r.options.AllowsGap || (r.plan.Options.IsComplete && imported["Patient"] == nil) {
 		return nil
 	}
-	imported := r.state.getCoverage(r.state.Runs)
 	types := slices.AppendSeq(r.listCoveredTypes(imported), maps.Keys(imported))
 	slices.Sort(types)
 	var chartsWithResources map[string]bool
@@ -48,9 +48,15 @@ func (r *importRun) newGroupMembers() *groupMembers {
 		removed:             map[chartPatient]bool{},
 		newPatients:         map[fhir.SourcePatient]bool{},
 		types: slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
-			return !fhir.MayHavePatient(resourceType) || resourceType == "Patient"
+			return !fhir.MayHavePatient(resourceType) || resourceType == "Patient" || r.hasHistory(resourceType)
 		}),
 	}
+}
+
+// hasHistory reports whether the export has all resources of resourceType of a new member.
+func (r *importRun) hasHistory(resourceType string) bool {
+	selectsAllTypes := len(r.plan.Options.RequestedTypes) == 0 && !r.plan.MayOmitType(resourceType)
+	return r.plan.CompleteTypes[resourceType] || (r.plan.Options.IsComplete && selectsAllTypes)
 }
 
 // addGroupClaim notes the claim of current, whose binding before the export is base.

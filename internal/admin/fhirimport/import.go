@@ -172,6 +172,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 			}
 			return isFinished || r.keepsStored(problem) && state.mayDismissProblem(problem, current)
 		})
+		state.finishProofs(run.Number)
 	})
 }
 
@@ -276,6 +277,8 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 		state.FirstVersionedRun = cmp.Or(state.FirstVersionedRun, r.source.RunNumber)
 		r.source.FirstVersionedRun = state.FirstVersionedRun
 		state.HasCheckedBindings = false
+		state.addEvidence(r.source.RunNumber, r.getExportEvidence(next.Export, r.source.RunNumber, state.listEvidence()))
+		r.source.Arrival = state.getArrival(r.source.RunNumber)
 		state.addCoverage(r.source.RunNumber, covered)
 		state.addProblem(sourceProblem{
 			Kind: problemInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,

@@ -45,8 +45,6 @@ func TestKnownBugUndoLogHasNoLimitInBytes(t *testing.T) {
 	})
 }
 
-// In each of the following cases, another history gives import the same input and needs the opposite result.
-
 func TestKnownBugRemovedPrecisionIsNoEdit(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB12", `conflicts = \[\], error <nil>`, func(t *testing.T) {
 		c := newMemoryCluster(t)
@@ -152,16 +150,5 @@ func TestKnownBugPairThatAnEarlierReleaseHasSeparatedIsNotFound(t *testing.T) {
 		c.editRequestList(0, "4")
 		c.dropFirstVersionedRun()
 		c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatDosedRequest("r", "5", "m")), bothChanged)
-	})
-}
-
-// merged-charts
-func TestKnownBugOtherSourcesFirstEntryMarksNoLinkedChart(t *testing.T) {
-	knownbug.ExpectFailure(t, "merged-charts", `Patient/0/Goal`, func(t *testing.T) {
-		c := newSplitCharts(t)
-		c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
-		const goal = `{"resourceType":"Goal","id":"g","description":{"text":"walk"},"subject":{"reference":"Patient/1"}}`
-		c.checkConflicts(c.newImport("south", formatPatient(1, "A", 1940), goal).sharePatientIDs())
-		c.checkMark(formatListKey(0, "Goal"), true)
 	})
 }

@@ -2,6 +2,7 @@ package fhirimport
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -48,23 +49,7 @@ func (c *testCluster) hasLinkedPatient(chartID int) bool {
 	return bytes.Contains(record.Value, []byte(`"link"`))
 }
 
-func TestMarksOfAPatientMergeEndWithItsConflict(t *testing.T) {
-	t.Parallel()
-	for name, endConflict := range map[string]func(*testCluster){
-		"resolution": func(c *testCluster) { c.resolveAll(merge.KeepStored) },
-		"undo":       func(c *testCluster) { c.checkUndo("north-2", 0) },
-		"unlinking":  func(c *testCluster) { c.checkConflicts(c.newImport("north", formatPatient(1, "A", 1940))) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newSplitCharts(t)
-			c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
-			endConflict(c)
-			c.checkMark(formatKey(0), false)
-		})
-	}
-}
-
-func TestMarksOfAPatientMergeFollowTheEntries(t *testing.T) {
+func TestUndoOfAResolutionMarksEveryLinkedChart(t *testing.T) {
 	t.Parallel()
 	c := newSplitCharts(t)
 	chain := c.newImport("north", formatLinkedPatient(1, "replaced-by", 2), formatLinkedPatient(2, "replaced-by", 0))
@@ -78,7 +63,7 @@ func TestMarksOfAPatientMergeFollowTheEntries(t *testing.T) {
 	for _, owner := range []int{1, 0} {
 		c.checkConflicts(c.newImport("north", fmt.Sprintf(goal, owner)), patientMerged, patientMerged)
 		for chartID := range 3 {
-			c.checkMark(formatListKey(chartID, "Goal"), chartID != owner)
+			c.checkMark(formatListKey(chartID, "Goal"), true)
 		}
 	}
 }
@@ -91,10 +76,10 @@ func TestMergedPatientsWithoutAllergiesHaveNoEmptyList(t *testing.T) {
 	c.checkMark(formatKey(1), true)
 }
 
-func TestLinkToAPatientWithoutAChartMarksNothing(t *testing.T) {
+func TestLinkToAPatientWithoutAChartCreatesNone(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatLinkedPatient(0, "replaces", 1), formatAllergy("a", 0, "latex")), patientMerged)
-	c.checkMark(formatKey(0), false)
+	c.checkMark(formatKey(0), true)
 	c.checkMark(formatKey(1), false)
 }
 
@@ -145,4 +130,77 @@ func TestNewSurvivorIsMarkedBeforeItsPatientIsWritten(t *testing.T) {
 			c.checkMark(formatKey(survivor), true)
 		}
 	}
+}
+
+// s2import-3
+func TestMarksOfAMergeOutlastTheDuplicate(t *testing.T) {
+	c := newSplitCharts(t)
+	c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
+	_, _, err := c.runImport(t.Context(), c.newImport("north", formatPatient(0, "A", 1940), formatPatient(2, "A", 1940)).markComplete())
+	requireNoError(t, err)
+	c.checkCodes(formatKey(1), "latex")
+	c.checkMark(formatKey(0), true)
+}
+
+// s2import-4
+func TestLinkOfAPatientThatIsBlockedAtFirstMarksTheSurvivor(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatPatient(1, "B", 1950)))
+	lines := []string{formatPatient(0, "A", 1940), formatLinkedPatient(1, "replaced-by", 0), formatAllergy("a", 1, "latex")}
+	_, _, err := c.runImport(t.Context(), c.newImport("south", lines...).sharePatientIDs())
+	requireNoError(t, err)
+	c.checkMark(formatKey(0), true)
+}
+
+// s2import-14
+func TestLinkToASurvivorOutsideTheMapMarksItsBoundChart(t *testing.T) {
+	c := newMemoryCluster(t)
+	first := c.newImport("north", formatPatient(7, "A", 1940), formatPatient(8, "A", 1940), formatAllergy("a", 7, "latex"))
+	c.checkConflicts(c.addPatientMap(first, "7,1", "8,0"))
+	c.checkConflicts(c.addPatientMap(c.newImport("north", formatLinkedPatient(7, "replaced-by", 8)), "7,1"), patientMerged)
+	c.checkMark(formatKey(0), true)
+}
+
+// s2chart-3
+func TestSurvivorOfADuplicateThatWasNeverBoundIsMarked(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatPatient(1, "B", 1990)))
+	next := c.newImport("north",
+		formatPatient(0, "A", 1940), formatLinkedPatient(1, "replaced-by", 0), formatAllergy("a", 1, "latex"))
+	_, _, err := c.runImport(t.Context(), next.markComplete().sharePatientIDs())
+	requireNoError(t, err)
+	c.checkCodes(formatListKey(0, patientType), "A")
+	c.checkMark(formatKey(0), true)
+}
+
+// s2chart-16
+func TestSurvivorIsMarkedDuringAnUndo(t *testing.T) {
+	c := newMemoryCluster(t)
+	allergy := formatAllergy("a", 1, "latex")
+	merged := c.newImport("north", formatPatient(0, "A", 1940), formatLinkedPatient(1, "replaced-by", 0), allergy)
+	c.checkConflicts(merged.markComplete(), patientMerged)
+	c.checkConflicts(c.newImport("north", formatPatient(1, "A", 1940), allergy).markComplete(), patientMerged)
+	survivorKey := formatListKey(0, patientType)
+	c.checkCodes(survivorKey)
+	c.Memory.InterceptWrite = func(key string, write func() error) error {
+		if err := write(); err != nil || key != survivorKey {
+			return err
+		}
+		c.limitWrites(0)
+		return errKilled
+	}
+	if _, err := c.undoRun("north-2"); !errors.Is(err, errKilled) {
+		t.Fatalf("error = %v, expected %v", err, errKilled)
+	}
+	c.checkCodes(survivorKey, "A")
+	c.checkMark(formatKey(0), true)
+}
+
+// merged-charts
+func TestLinkedChartIsMarkedBeforeAnotherSourcesFirstEntry(t *testing.T) {
+	c := newSplitCharts(t)
+	c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), patientMerged)
+	const goal = `{"resourceType":"Goal","id":"g","description":{"text":"walk"},"subject":{"reference":"Patient/1"}}`
+	c.checkConflicts(c.newImport("south", formatPatient(1, "A", 1940), goal).sharePatientIDs())
+	c.checkMark(formatListKey(0, "Goal"), true)
 }

@@ -39,7 +39,7 @@ const (
 	passRemovedPatients                    // merges the Patient lists that only lose entries, or keep a removed one
 	passChanges                            // merges every list of the plan, and reports the conflicts
 	passLegacy                             // adds the rows of the entries that release 0.1.0 has imported
-	passLinks                              // merges the linked Patient lists in memory, and only marks the lists of their charts
+	passLinks                              // merges the linked Patient lists in memory, and marks their charts; it precedes passRemovedPatients
 )
 
 func (p mergePass) isDeparture() bool { return p == passDepartingPatients || p == passDepartures }
@@ -54,30 +54,21 @@ func (r *importRun) mergeDepartures(ctx context.Context) error {
 
 // mergeChanges merges every list of the plan.
 func (r *importRun) mergeChanges(ctx context.Context) error {
+	if !r.options.IsDryRun && (r.plan.HasLinkedPatients() || r.source.IsUndo) {
+		if err := r.mergeLists(ctx, passLinks); err != nil {
+			return err
+		}
+	}
 	mayRemovePatients := r.source.IsUndo || r.hasRestoredLists || len(r.takenKeys) > 0 || r.plan.MayRemovePatients()
 	if mayRemovePatients {
 		if err := r.mergeLists(ctx, passRemovedPatients); err != nil {
 			return err
 		}
 	}
-	if err := r.mergeAllLists(ctx); err != nil {
+	if err := r.mergeLists(ctx, passChanges); err != nil {
 		return err
 	}
 	return r.storeRemainingListTypes(ctx)
-}
-
-// mergeAllLists runs passChanges. The marks of linked charts need the merged lists, and must precede every Patient.
-func (r *importRun) mergeAllLists(ctx context.Context) error {
-	if !r.plan.HasLinkedPatients() || r.options.IsDryRun || r.source.IsUndo {
-		return r.mergeLists(ctx, passChanges)
-	}
-	if err := r.mergeSelectedLists(ctx, passChanges, func(key string) bool { return !chart.IsPatientKey(key) }); err != nil {
-		return err
-	}
-	if err := r.mergeSelectedLists(ctx, passLinks, r.plan.IsLinkedPatient); err != nil {
-		return err
-	}
-	return r.mergeSelectedLists(ctx, passChanges, chart.IsPatientKey)
 }
 
 // isInPass reports whether the current pass reads list.
@@ -89,6 +80,8 @@ func (r *importRun) isInPass(list plan.List) bool {
 	case r.pass.isDeparture():
 		isVacated := !r.source.IsUndo || r.bindings.vacatedCharts[chart.ParsePatientID(list.Key)]
 		return isVacated && isPatientList == (r.pass == passDepartingPatients)
+	case r.pass == passLinks:
+		return isPatientList && (r.source.IsUndo || r.plan.IsLinkedPatient(list.Key))
 	case r.pass == passRemovedPatients:
 		isRemoval := func(change merge.Change) bool { return change.State.Presence != order.Present }
 		mayLoseAny := r.source.IsUndo || r.hasRestoredLists || r.takenKeys[list.Key]
@@ -99,19 +92,12 @@ func (r *importRun) isInPass(list plan.List) bool {
 
 // mergeLists merges the lists of one pass.
 func (r *importRun) mergeLists(ctx context.Context, pass mergePass) error {
-	return r.mergeSelectedLists(ctx, pass, func(string) bool { return true })
-}
-
-// mergeSelectedLists is mergeLists for the keys for which isSelected is true.
-func (r *importRun) mergeSelectedLists(ctx context.Context, pass mergePass, isSelected func(key string) bool) error {
 	r.pass = pass
 	r.bar = progress.NewBar(r.options.Progress, "merging", cmp.Or(r.plan.Summary.RecordCount, -1), "records")
 	defer r.bar.Exit() //nolint:errcheck // a progress bar's output is optional
 	poolOptions := r.options.Options
 	poolOptions.RecordsPerSecond = 0 // a record has two tasks, so runBatches applies the limit
-	return bulk.RunTasks(ctx, poolOptions, func(ctx context.Context, submit bulk.SubmitFunc) error {
-		return r.runBatches(ctx, submit, isSelected)
-	})
+	return bulk.RunTasks(ctx, poolOptions, r.runBatches)
 }
 
 // addSizeEstimates returns submit for tasks that each read one list. The result is safe for concurrent use.
@@ -152,7 +138,7 @@ func runAndWait(ctx context.Context, submit bulk.SubmitFunc, tasks []bulk.Task) 
 }
 
 // runBatches divides the plan's lists into batches, and runs several at a time.
-func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc, isSelected func(key string) bool) error {
+func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) error {
 	submit := r.addSizeEstimates(submitTask)
 	group, ctx := errgroup.WithContext(ctx)
 	capacity, limiter := semaphore.NewWeighted(pipelineBytes), bulk.NewRateLimiter(r.options.RecordsPerSecond)
@@ -185,7 +171,7 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc, 
 		visitLists = r.plan.VisitDepartures
 	}
 	err := visitLists(ctx, func(list plan.List) error {
-		if !isSelected(list.Key) || !r.isInPass(list) {
+		if !r.isInPass(list) {
 			return nil
 		}
 		shard := plan.GetShard(list.Key)

@@ -256,7 +256,6 @@ func (r *importRun) updateSource(ctx context.Context, change func(*sourceState) 
 func (r *importRun) finishCommand(ctx context.Context, change func(*sourceState)) error {
 	err := r.updateSource(ctx, func(state *sourceState) error {
 		change(state)
-		state.setImportTime(r.source.RunNumber, time.Now())
 		// Each command visits the lists that such a run left unfinished, and reports their conflicts.
 		state.removeProblems(sourceProblem.isInterruptedResolution)
 		state.IsUnfinished = false

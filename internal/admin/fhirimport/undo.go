@@ -75,6 +75,7 @@ func (c *Cluster) Undo(
 	if err != nil {
 		return r.result, err
 	}
+	r.source.Arrival = r.state.getArrival(0)
 	r.bindings = r.newBindingStage(identity.Coverage{})
 	defer r.bindings.close()
 	defer r.listTypes.close()

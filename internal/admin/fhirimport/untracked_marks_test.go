@@ -107,6 +107,9 @@ func TestMarksOfAResolvedMergeEndAfterLostDisks(t *testing.T) {
 			}
 			c.loseRecords(lostKeys...)
 			c.restoreUnlessOtherPerson(saved)
+			if !precedesBackup { // The merge has survived the loss.
+				c.keepConflicts(patientMerged)
+			}
 			c.keepConflicts(merge.ReasonRestored)
 			c.checkConflicts(c.newImport("north", lines...).markComplete())
 			c.checkIncompleteMark(formatKey(0), false)

@@ -11,3 +11,12 @@ func ParseChartReference(text, baseURL string) string {
 	}
 	return target.GetID()
 }
+
+// ParseUnmappedPatient returns the source's ID of a patient that the patient map lacked, or "" for any other reference.
+func ParseUnmappedPatient(text, source string) string {
+	sourceID, isUnmapped := strings.CutPrefix(text, FormatFullURL(source, unmappedSegment+"/"+patientType+"/"))
+	if !isUnmapped {
+		return ""
+	}
+	return sourceID
+}

@@ -47,6 +47,7 @@ type Source struct {
 	Coverage           map[string][]Period // since format 4
 	HasCheckedBindings bool
 	FirstVersionedRun  int64 // release 0.6.0 lacks and drops it
+	Evidence           Evidence
 }
 
 // PastExport identifies an export that a source has imported.
@@ -74,6 +75,7 @@ type Run struct {
 	UndoneAfter      int64
 	Coverage         map[string][]Period // since format 4
 	FirstUndoneAfter int64               // release 0.6.0 lacks and drops it
+	Evidence         Evidence
 }
 
 // Period is a span of time whose changes an export has.
@@ -81,8 +83,6 @@ type Period struct {
 	Since         int64
 	Until         int64
 	SelectionHash uint64
-	ScopeHash     uint64 // release 0.6.0 lacks and drops it
-	ImportedAt    int64  // release 0.6.0 lacks and drops it
 }
 
 // Problem is an open conflict of a whole source.

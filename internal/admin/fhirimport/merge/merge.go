@@ -41,8 +41,8 @@ type Checks struct {
 	OutdatedNames map[fhir.Name]bool // of the export's resources of which the ledgers have a newer state
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name
-	// BlockedLinks has fhir.ListMergedPatients of each of the export's Patients, if the list is blocked.
-	BlockedLinks map[fhir.Name][]string
+	// StatedLinks has fhir.ListMergedPatients of the export's Patients of this chart, whether or not the list takes them.
+	StatedLinks map[fhir.Name][]string
 }
 
 // Source is the part of Input that is the same for every list of a run.
@@ -64,6 +64,8 @@ type Source struct {
 	UnfinishedRun int64
 	// FirstVersionedRun is, for an import, the first run that has kept the version in a reference to a Medication.
 	FirstVersionedRun int64
+	// Arrival is that of each Patient which the run adds to a chart.
+	Arrival provenance.Arrival
 	// ListWithheldVersions is Ledger.ListWithheldVersions of a Medication's own record. It may be nil.
 	ListWithheldVersions func(fhir.Name) []Statement
 }
@@ -288,6 +290,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 		record = envelope.Plaintext{Value: m.encodeBundle()}
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
 	}
+	m.recordArrival(recoveredBases)
 	m.provenance.SetMark(m.Name, intent.WriteID)
 	if m.result.IsChanged && (m.IsDeparturePass || m.followsRemovedPatient()) {
 		m.provenance.SetDepartureTime(intent.WriteID)

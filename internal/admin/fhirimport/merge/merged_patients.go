@@ -1,21 +1,87 @@
 package merge
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/chart"
 )
 
-// ListMergedCharts returns the IDs of the charts with which a conflict of ReasonPatientMerged links its own.
-// baseURL is that of the source, or empty if it is unknown.
-func (c Conflict) ListMergedCharts(baseURL string) (chartIDs []string) {
+// This file keeps the conflicts of the patients that a source has merged. See journal/merged-patients.md.
+
+// ListLinks returns the references of a conflict of ReasonPatientMerged, and nil for any other.
+// A link without a literal reference is an empty element.
+func (c Conflict) ListLinks() []string {
 	if c.Reason != ReasonPatientMerged {
 		return nil
 	}
-	for text := range strings.FieldsSeq(c.Digests) {
-		if chartID := fhir.ParseChartReference(text, baseURL); chartID != "" {
-			chartIDs = append(chartIDs, chartID)
+	return strings.Split(c.Digests, " ")
+}
+
+// HasPatientMerge reports whether the Ledger has an open or accepted conflict of ReasonPatientMerged.
+func (l Ledger) HasPatientMerge() bool {
+	isMerge := func(conflict Conflict) bool { return conflict.Reason == ReasonPatientMerged }
+	return slices.ContainsFunc(l.Conflicts, isMerge) || slices.ContainsFunc(l.Accepted, isMerge)
+}
+
+// checkMergedPatients reports each of the source's Patients that has had a link. Only a resolution ends that conflict.
+func (m *merger) checkMergedPatients() {
+	if !chart.IsPatientKey(m.Key) {
+		return
+	}
+	links := map[fhir.Name][]string{}
+	addLinks := func(name fhir.Name, references []string) {
+		for _, reference := range references {
+			if !slices.Contains(links[name], reference) {
+				links[name] = append(links[name], reference)
+			}
 		}
 	}
-	return chartIDs
+	for _, conflict := range m.listLastingConflicts() {
+		addLinks(fhir.Name(conflict.Resource), conflict.ListLinks())
+	}
+	for name := range m.rows {
+		addLinks(name, m.listStoredLinks(name))
+	}
+	for name, references := range m.StatedLinks {
+		addLinks(name, slices.Sorted(slices.Values(references))) // The order of an export's lines has no effect.
+	}
+	for _, name := range slices.Sorted(maps.Keys(links)) {
+		m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(links[name], " ")})
+	}
+}
+
+// listLastingConflicts returns the conflicts whose links still count: the open ones, and the accepted ones of a
+// Patient that has no new version. An acceptance ends with its link, so that a second merge is a new conflict.
+func (m *merger) listLastingConflicts() []Conflict {
+	conflicts := slices.Clone(m.Ledger.Conflicts)
+	for _, conflict := range m.Ledger.Accepted {
+		name := fhir.Name(conflict.Resource)
+		_, isStated := m.changes[name]
+		hasVersion := m.rows[name].State.Digest == m.Ledger.Rows[name].State.Digest
+		if (!isStated && hasVersion) || m.isUndone(m.Ledger.AcceptingRuns[conflict]) {
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	for _, step := range m.UndoSteps {
+		conflicts = slices.AppendSeq(conflicts, maps.Keys(step.EndedAcceptances))
+	}
+	return conflicts
+}
+
+// listStoredLinks returns the links of the entry called name, and of the versions that its row has the text of.
+func (m *merger) listStoredLinks(name fhir.Name) (references []string) {
+	if !m.bases[name].IsZero() {
+		if entry := m.findEntry(newRemoval(name)); entry != nil {
+			references = fhir.ListMergedPatients(entry.GetResource())
+		}
+	}
+	for _, statement := range m.rows[name].ListStatements() {
+		if statement.Text != nil {
+			references = append(references, fhir.ListMergedPatients(statement.Text)...)
+		}
+	}
+	return references
 }

@@ -2,9 +2,7 @@ package merge
 
 import (
 	"cmp"
-	"maps"
 	"path"
-	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -12,54 +10,6 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/chart"
 )
-
-// checkMergedPatients reports each of the source's Patient resources that says that its chart is split.
-func (m *merger) checkMergedPatients() {
-	if !chart.IsPatientKey(m.Key) {
-		return
-	}
-	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
-		var merged []string
-		for _, reference := range m.listMergedPatients(name) {
-			if !slices.Contains(merged, reference) {
-				merged = append(merged, reference)
-			}
-		}
-		if len(merged) > 0 {
-			references := strings.Join(merged, " ")
-			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: references})
-		}
-	}
-}
-
-// listMergedPatients returns the links of the entry called name, and of each version of the source that the list has not taken.
-func (m *merger) listMergedPatients(name fhir.Name) (references []string) {
-	row := m.rows[name]
-	_, isStated := m.changes[name]
-	if !isStated && row.State.Digest == m.Ledger.Rows[name].State.Digest { // the Ledger may have no text of that version
-		for _, conflict := range slices.Concat(m.Ledger.Conflicts, m.Ledger.Accepted) {
-			if conflict.Reason == ReasonPatientMerged && conflict.Resource == string(name) {
-				references = append(references, strings.Fields(conflict.Digests)...)
-			}
-		}
-	}
-	texts := [][]byte{m.changes[name].Text}
-	if entry := m.findEntry(newRemoval(name)); entry != nil && !m.bases[name].IsZero() {
-		texts = slices.Insert(texts, 0, entry.GetResource())
-	}
-	for _, statement := range row.ListStatements() {
-		texts = append(texts, statement.Text)
-	}
-	for _, text := range texts {
-		if text != nil {
-			references = append(references, fhir.ListMergedPatients(text)...)
-		}
-	}
-	if row.State.Presence == order.Present {
-		references = append(references, m.BlockedLinks[name]...)
-	}
-	return references
-}
 
 // ListStatements returns the row's state and the other states that may be newer.
 func (r Row) ListStatements() []Statement { return append([]Statement{r.Statement}, r.Unordered...) }

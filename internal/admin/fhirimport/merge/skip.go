@@ -17,6 +17,7 @@ func skipList(input Input, detail string) Result {
 	m.revertSteps()
 	m.recordSteps(input.Ledger.Rows, nil)
 	m.reportSkippedList(detail)
+	m.checkMergedPatients()
 	// A Patient that is no Bundle still identifies its chart's person, and the FHIR API serves no empty list beside it.
 	hasMissedChange := detail == DetailNotBundle && !chart.IsPatientKey(m.Key) && m.hasUnmergedRows()
 	// A present mark is written too, because an interrupted write that clears it could otherwise still take effect.

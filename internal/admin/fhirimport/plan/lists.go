@@ -35,14 +35,14 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 		}
 		if isBlocked {
 			p.addDeparture(list, name, next, isFirst)
-			list.addBlockedLinks(name, next)
 		} else {
 			p.addItem(list, name, next, isFirst)
 		}
 	}
 	return p.visitLists(ctx, addItem, func(list List) error {
+		list.Checks.StatedLinks = p.statedLinks[list.Key]
 		if isBlocked {
-			checks := merge.Checks{BlockedLinks: list.Checks.BlockedLinks}
+			checks := merge.Checks{StatedLinks: list.Checks.StatedLinks}
 			return visit(List{Key: list.Key, Changes: list.Changes, Departures: list.Departures, Checks: checks})
 		}
 		if p.CompleteTypes[path.Base(list.Key)] {
@@ -50,17 +50,6 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 		}
 		return visit(list)
 	})
-}
-
-// addBlockedLinks keeps the links of a Patient that the list may not take, because they concern other charts too.
-func (l *List) addBlockedLinks(name fhir.Name, next item) {
-	if next.kind != kindResource || name.GetType() != "Patient" {
-		return
-	}
-	if l.Checks.BlockedLinks == nil {
-		l.Checks.BlockedLinks = map[fhir.Name][]string{}
-	}
-	l.Checks.BlockedLinks[name] = append(l.Checks.BlockedLinks[name], fhir.ListMergedPatients(next.text)...)
 }
 
 // VisitDepartures is VisitLists with only the changes of AddDeparture.

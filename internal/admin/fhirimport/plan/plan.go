@@ -81,7 +81,8 @@ type Plan struct {
 	fileTimes         map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
 	comparison        Comparison
 	hasPatientRemoval atomic.Bool
-	linkedPatientKeys sync.Map // see IsLinkedPatient
+	linkedPatientKeys sync.Map                          // see IsLinkedPatient
+	statedLinks       map[string]map[fhir.Name][]string // by key; see merge.Checks
 }
 
 // NewPlan returns a Plan without an export. The caller must close it.
@@ -91,6 +92,7 @@ func NewPlan(options Options) *Plan {
 		Types:          map[string]bool{},
 		Options:        options,
 		fileTimes:      map[string]int64{},
+		statedLinks:    map[string]map[fhir.Name][]string{},
 		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
 		SamplePatients: map[string][]byte{},
 		CompleteTypes:  map[string]bool{},
@@ -108,6 +110,9 @@ func Load(ctx context.Context, options Options) (*Plan, error) {
 		p.addCompleteTypes()
 		p.Summary.LogEventCount = p.Export.LogEventCount
 		err = p.checkGroups(ctx)
+	}
+	if err == nil {
+		err = p.addLinkVisits()
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -149,14 +154,14 @@ func (p *Plan) Close() error {
 	return errors.Join(p.Claims.Close(), p.byName.Close(), p.byList.Close())
 }
 
-// requiresEmptyType reports whether only Options.EmptyTypes makes the export complete for resourceType.
-func (p *Plan) requiresEmptyType(resourceType string) bool {
+// RequiresEmptyType reports whether only Options.EmptyTypes makes the export complete for resourceType.
+func (p *Plan) RequiresEmptyType(resourceType string) bool {
 	isRequested := len(p.Options.RequestedTypes) == 0 || slices.Contains(p.Options.RequestedTypes, resourceType)
 	return slices.Contains(p.Options.EmptyTypes, resourceType) && (!p.Options.IsComplete || !isRequested)
 }
 
 func (p *Plan) addResource(resource fhir.Resource) error {
-	if resourceType := resource.Name.GetType(); resource.Text != nil && p.requiresEmptyType(resourceType) {
+	if resourceType := resource.Name.GetType(); resource.Text != nil && p.RequiresEmptyType(resourceType) {
 		return fmt.Errorf("the export has %s, so that type is not empty, and no record was written; omit --empty-type %s",
 			resource.Name, resourceType)
 	}
@@ -209,9 +214,6 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
 			p.SamplePatients[key] = resource.Text
 		}
-		if resource.Name.GetType() == "Patient" && len(fhir.ListMergedPatients(resource.Text)) > 0 {
-			p.linkedPatientKeys.Store(key, true)
-		}
 		if len(p.SampleKeys) < maxSamplePatientCount && !slices.Contains(p.SampleKeys, key) {
 			p.SampleKeys = append(p.SampleKeys, key)
 		}
@@ -226,6 +228,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		p.NamesPatients = true
 		named.owner = fhir.HashPatientID(resource.Patients[0])
 	}
+	p.addStatedLinks(resource)
 	if err := p.addClaims(resource); err != nil {
 		return err
 	}
@@ -246,20 +249,6 @@ func (p *Plan) addToList(key string, name fhir.Name, listed item, position fhir.
 
 // MayRemovePatients reports whether a change of VisitLists may remove an entry from a Patient list.
 func (p *Plan) MayRemovePatients() bool { return p.hasPatientRemoval.Load() }
-
-// IsLinkedPatient reports whether the export or an open conflict says that the Patient list with key is merged with another.
-func (p *Plan) IsLinkedPatient(key string) bool {
-	_, isLinked := p.linkedPatientKeys.Load(key)
-	return isLinked
-}
-
-// HasLinkedPatients reports whether IsLinkedPatient is true of any key.
-func (p *Plan) HasLinkedPatients() bool {
-	for range p.linkedPatientKeys.Range {
-		return true
-	}
-	return false
-}
 
 // checkGroups finds the problems that appear only after sorting, and completes p.Summary.
 func (p *Plan) checkGroups(ctx context.Context) error {

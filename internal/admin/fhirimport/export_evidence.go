@@ -1,0 +1,123 @@
+package fhirimport
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
+	"pickett.example/maskstore/internal/chart"
+)
+
+// This file decides what one export proves. See journal/exported-types.md.
+
+// getExportEvidence returns the evidence of export, which the run with runNumber imports. earlier is that of the source.
+func (r *importRun) getExportEvidence(export order.Export, runNumber int64, earlier []evidence) evidence {
+	added := evidence{IsRecorded: true}
+	end := r.getProofEnd(export, runNumber, earlier)
+	for _, resourceType := range chart.ResourceTypes {
+		chain, _ := chainProofs(selectProofs(earlier, resourceType))
+		next := proof{ScopeHash: chain.ScopeHash, End: end} // Files without a manifest continue the regular exports.
+		if r.options.Request != nil {
+			next.ScopeHash = normalizeScope(r.options.Request.HashScope(resourceType))
+		}
+		isProven := true
+		switch {
+		case r.plan.RequiresEmptyType(resourceType):
+			next = proof{End: end, Complete: end, Members: end, IsEmptyType: true}
+		case !r.hasWholeType(resourceType, chain):
+			isProven = false
+		case r.options.Since.UnixMicro() > 0:
+			next.Since = r.options.Since.UnixMicro()
+			next.End = newIncrementEnd(export, end, next.Since)
+			if r.options.AllowsGap { // That is the operator's statement about a Group's new members.
+				next.Members = next.End
+			}
+		case r.isFromBeginning():
+			next.Complete, next.Members = end, end
+		default:
+			isProven = false
+		}
+		if isProven {
+			added.addProof(resourceType, next)
+		}
+		if resourceType == "Patient" && r.plan.Types[resourceType] {
+			added.Arrival = provenance.Arrival{RunNumber: runNumber, ScopeHash: irregularScope}
+			if isProven {
+				added.Arrival.ScopeHash = next.ScopeHash
+			}
+			if end.UndatedRun == 0 {
+				added.Arrival.Time = end.Time
+			}
+		}
+	}
+	return added
+}
+
+// getProofEnd returns the end of an export from the beginning. Without a plausible time, that counts as being as new
+// as the exports that were imported before it.
+func (r *importRun) getProofEnd(export order.Export, runNumber int64, earlier []evidence) proofEnd {
+	end := proofEnd{Time: export.Time, RunNumber: runNumber}
+	if export.Time == 0 || export.IsMisdated() {
+		end = proofEnd{Time: getPlausibleDate(export), RunNumber: runNumber, UndatedRun: runNumber}
+		for _, part := range earlier {
+			for _, past := range part.Proofs {
+				end.Time = max(end.Time, past.End.Time)
+			}
+		}
+	}
+	if request := r.options.Request; request != nil && !request.Until.IsZero() {
+		end.Time = min(end.Time, request.Until.UnixMicro())
+	}
+	return end
+}
+
+// newIncrementEnd returns end, a result of getProofEnd, for an export of the changes after since.
+func newIncrementEnd(export order.Export, end proofEnd, since int64) proofEnd {
+	if end.UndatedRun != 0 {
+		end.Time = max(since, min(end.Time, getPlausibleDate(export)))
+	}
+	return end
+}
+
+func getPlausibleDate(export order.Export) int64 {
+	if export.IsMisdated() {
+		return 0
+	}
+	return export.GetDate()
+}
+
+// isFromBeginning reports whether an export without a positive _since is known to have none. The manifest of a POST
+// request omits all parameters, so it has no _until either.
+func (r *importRun) isFromBeginning() bool {
+	hasUntil := r.options.Request != nil && !r.options.Request.Until.IsZero()
+	return r.plan.Options.IsComplete || hasUntil || !r.options.Since.IsZero()
+}
+
+// hasWholeType reports whether the export has every change of resourceType in its period and scope. chain is the
+// result of chainProofs for the earlier exports of that type.
+func (r *importRun) hasWholeType(resourceType string, chain proof) bool {
+	requestedTypes := r.plan.Options.RequestedTypes
+	switch {
+	case !r.plan.HasFiles() || r.plan.MayOmitType(resourceType):
+		return false
+	case len(requestedTypes) > 0:
+		return slices.Contains(requestedTypes, resourceType)
+	case r.plan.Types[resourceType]:
+		return true
+	case r.options.Request != nil: // A complete export that lacks another type has had a _type after all.
+		return len(r.result.OtherTypes) == 0
+	}
+	// --since states that no file of the regular exports is missing.
+	return !r.options.Since.IsZero() && chain.End.RunNumber != 0 && !chain.IsEmptyType
+}
+
+// getArrival returns merge.Source.Arrival, once the run is recorded. A run without Patients can only add one that an
+// earlier export has had.
+func (s *sourceState) getArrival(runNumber int64) provenance.Arrival {
+	if current := s.findRun(runNumber); current != nil && current.Evidence.Arrival.RunNumber != 0 {
+		return current.Evidence.Arrival
+	}
+	arrival := mergeEvidence(s.listEvidence()).Arrival
+	arrival.RunNumber = max(runNumber, s.LastRunNumber)
+	return arrival
+}
