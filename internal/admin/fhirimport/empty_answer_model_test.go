@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/slowtest"
 )
@@ -158,7 +159,11 @@ func (m *answerModel) drawRequest(day, group int, changesScope bool) modelReques
 func TestNoSequenceOfExportsGivesAFalseEmptyAnswer(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
+	seeds := []uint64{7000404}                                       // has failed
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ { // A seed has many imports.
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runAnswerModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)))
@@ -260,4 +265,29 @@ func TestEmptyTypeHoldsForLaterPatients(t *testing.T) {
 		c.checkConflicts(c.newIncrement(day-1, day, formatPatient(0, "A", 1940)))
 		c.checkExported(true)
 	}
+}
+
+func TestPatientIsCoveredAfterItsSourceHasChangedToAGroup(t *testing.T) {
+	c := newMemoryCluster(t)
+	patient := formatPatient(0, "A", 1940)
+	c.checkConflicts(c.newRequestImport(1, "$export?_format=json", patient))
+	first := c.newRequestImport(2, "Group/1/$export?_format=json", patient)
+	first.AllowsGap = true
+	c.checkConflicts(first)
+	c.checkConflicts(c.newRequestImport(3, "Group/1/$export?_since=2026-01-02T00:00:00Z", patient))
+	c.checkExported(true)
+}
+
+// s2import-2
+func TestMemberWhoJoinsInACompleteExportOfPatientsLacksItsHistory(t *testing.T) {
+	c := newMemoryCluster(t)
+	const request = "Group/1/$export?_type="
+	first, second := formatPatient(1, "B", 1950), formatPatient(0, "A", 1940)
+	c.checkConflicts(c.newRequestImport(2, request+"Patient,AllergyIntolerance", first))
+	c.checkConflicts(c.newRequestImport(3, request+"Patient", first, second), merge.ReasonOutOfDate)
+	egg := formatAllergy("b", 0, "egg")
+	c.checkConflicts(c.newRequestImport(4, request+"AllergyIntolerance&_since=2026-01-02T00:00:00Z", egg), merge.ReasonOutOfDate)
+	c.checkMark(formatKey(0), true)
+	c.checkConflicts(c.newRequestImport(5, request+"AllergyIntolerance", egg, formatAllergy("a", 0, "latex")))
+	c.checkMark(formatKey(0), false)
 }

@@ -39,12 +39,13 @@ func ListSourcesWithoutType(
 			}
 		}
 		parts := state.listEvidence()
-		if len(selectProofs(parts, resourceType)) == 0 {
+		proofs := selectProofs(parts, resourceType)
+		if len(proofs) == 0 {
 			sources = append(sources, source)
 			continue
 		}
 		for _, arrival := range listPossibleArrivals(parts, marks, source) {
-			if !coversPatient(parts, resourceType, arrival, fhir.FindLastUpdated(entry.GetResource())) {
+			if !coversPatient(proofs, arrival, fhir.FindLastUpdated(entry.GetResource())) {
 				return []string{source}, nil
 			}
 		}
@@ -80,10 +81,10 @@ func listPossibleArrivals(parts []evidence, marks provenance.Provenance, source 
 	return []provenance.Arrival{{RunNumber: firstRunNumber, ScopeHash: irregularScope}}
 }
 
-// coversPatient reports whether an unbroken chain of exports of resourceType has had all resources of a patient, from
+// coversPatient reports whether an unbroken chain of proofs, which are of one type, has all resources of a patient, from
 // the beginning until its arrival or later. updatedAt is the meta.lastUpdated of its Patient, or 0.
-func coversPatient(parts []evidence, resourceType string, arrival provenance.Arrival, updatedAt int64) bool {
-	chain, isUnbroken := findChain(selectProofs(parts, resourceType), arrival)
+func coversPatient(proofs []proof, arrival provenance.Arrival, updatedAt int64) bool {
+	chain, isUnbroken := findChain(proofs, arrival)
 	switch {
 	case !isUnbroken:
 		return false
@@ -93,13 +94,8 @@ func coversPatient(parts []evidence, resourceType string, arrival provenance.Arr
 		return chain.Complete.follows(arrival)
 	case chain.ScopeHash == serverScope:
 		return chain.End.follows(arrival) || (updatedAt != 0 && updatedAt <= chain.End.Time)
-	case chain.ScopeHash == arrival.ScopeHash:
-		return chain.Members.follows(arrival)
 	}
-	// A later complete export of the Group's Patients would have removed the patient unless that is a member.
-	members, _ := findChain(selectProofs(parts, "Patient"), arrival)
-	lastComplete := provenance.Arrival{RunNumber: members.Complete.RunNumber, Time: members.Complete.Time}
-	return members.ScopeHash == chain.ScopeHash && members.Complete.follows(arrival) && chain.Members.follows(lastComplete)
+	return chain.ScopeHash == arrival.ScopeHash && chain.Members.follows(arrival)
 }
 
 // findChain is chainProofs for the proofs that hold for a patient with the given arrival.

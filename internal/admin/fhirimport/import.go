@@ -279,6 +279,7 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 		state.HasCheckedBindings = false
 		state.addEvidence(r.source.RunNumber, r.getExportEvidence(next.Export, r.source.RunNumber, state.listEvidence()))
 		r.source.Arrival = state.getArrival(r.source.RunNumber)
+		r.source.SelectsGroup = r.source.Arrival.ScopeHash != serverScope && r.source.Arrival.ScopeHash != irregularScope
 		state.addCoverage(r.source.RunNumber, covered)
 		state.addProblem(sourceProblem{
 			Kind: problemInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,

@@ -2,16 +2,32 @@ package merge
 
 import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/chart"
 )
 
-// recordArrival stores Source.Arrival in a write that adds a Patient, or that follows a blind write, which has erased
-// the previous one. previousBases are those before the merge. It must precede the update of the source's mark.
+// This file keeps the provenance.Arrival of a chart's Patient. See journal/exported-types.md.
+
+// joinsGroup reports whether the export has a Patient of the list as a member of another Group than its Arrival names.
+func (m *merger) joinsGroup() bool {
+	if !chart.IsPatientKey(m.Key) || !m.SelectsGroup || m.provenance.GetArrival(m.Name).ScopeHash == m.Arrival.ScopeHash {
+		return false
+	}
+	for _, change := range m.changes {
+		if change.State.Presence == order.Present {
+			return true
+		}
+	}
+	return false
+}
+
+// recordArrival stores Source.Arrival in a write that adds a Patient to the chart or to a Group, or that follows a blind
+// write, which has erased the Arrival. previousBases are those before the merge. It precedes the update of the source's mark.
 func (m *merger) recordArrival(previousBases map[fhir.Name]fhir.Digest) {
 	if !chart.IsPatientKey(m.Key) {
 		return
 	}
-	isNew := m.provenance.GetMark(m.Name) == 0
+	isNew := m.provenance.GetMark(m.Name) == 0 || m.joinsGroup()
 	for name, base := range m.bases {
 		// An undo only returns a patient whose Arrival is still in the record.
 		isNew = isNew || (!m.IsUndo && previousBases[name].IsZero() && !base.IsZero())

@@ -65,7 +65,8 @@ type Source struct {
 	// FirstVersionedRun is, for an import, the first run that has kept the version in a reference to a Medication.
 	FirstVersionedRun int64
 	// Arrival is that of each Patient which the run adds to a chart.
-	Arrival provenance.Arrival
+	Arrival      provenance.Arrival
+	SelectsGroup bool // the export is a regular one of a Group
 	// ListWithheldVersions is Ledger.ListWithheldVersions of a Medication's own record. It may be nil.
 	ListWithheldVersions func(fhir.Name) []Statement
 }
@@ -271,7 +272,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
 	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
 		m.ConfirmsLedger && m.isAheadOfLedger()
-	needsWrite = needsWrite || m.changesIncompleteMark
+	needsWrite = needsWrite || m.changesIncompleteMark || m.joinsGroup()
 	lastBases := m.Ledger.getLastBases()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if m.bases[name] != lastBases[name] {
