@@ -2,19 +2,23 @@
 
 **Problem.** A source merges two patients with `Patient.link`, and leaves an allergy with the replaced one. The survivor's search was empty ([s1client-merge](bugs/survivor-of-a-patient-merge-reads-as-empty.md)). If the source moved the allergy, the replaced patient's search was.
 
-**Rule.** Open `patient-merged` conflicts link charts, in both directions and transitively. A list of a linked chart is marked if another of those charts has entries of its type, or lacks some of the source's.
-The three types that the FHIR API writes are marked beside every other bound chart, because a clinician may add an allergy there at any time.
+**The first design was wrong.** It derived the conflict from the versions that a list or its ledger had, and marked only the types that another chart had at that moment. So each way in which a `Patient` misses or leaves its list ended the marks, and so did each later first entry of a type.
 
-- They belong to the patient that the source has bound to the marked chart, and are in that binding's `MarkedKeys`, like the marks of gaps. So they are [tracked after a restore](untracked-marks.md), and no format changes.
-- The links come from the entry, and from each version of the source that an edit, an unknown order or a blocked chart withholds. The ledger may have no text of that version, so the conflict lasts until the source's state changes or is stated again.
-- The marks follow the merges of all lists other than Patients. They precede the write of the conflict, and in an import that of every `Patient`, because a new survivor is known from then on.
-- Every command visits every open conflict, and afterwards clears each mark that it has not renewed. That covers resolutions, undos and removed links.
+**Rule.** Every link that an export has stated is a `patient-merged` conflict until an operator resolves it. While it is open, every list of both charts is marked, apart from the `Patient`.
+
+- The plan takes the links from the export's lines, before anything decides whether a list takes them. A redacted, blocked, outdated or `same_as` `Patient` therefore counts.
+- `checkMergedPatients` carries each open conflict into the next ledger. An accepted one ends with its link, so that a second merge is a new conflict.
+- A link to a patient that the map lacks leads to that patient's bound chart. A chart that has never had a patient gets no marks.
+- The marks precede the merges of an import or an undo. They are in the `MarkedKeys` of the source's patient in that chart, or else of the patient that has the link. So they are [tracked after a restore](untracked-marks.md), and no format changes.
+- Every command visits every open conflict, and afterwards clears each mark that it has not renewed.
+
+`TestEveryStatedLinkMarksBothChartsUntilItIsResolved` combines eight ways to state a link with three to withdraw it. The first design fails all 24.
 
 | Option | Why not |
 |---|---|
-| Mark all 69 lists of both charts. | It takes 138 writes, and leaves most of them as empty records. |
+| Mark the types that the other chart has. | See above. It also needed the transitive closure of the links, and three traversals of the input. |
 | Mark the `Patient`, and let the FHIR API check it. | Only empty searches read the `Patient`, and the record interfaces never do. |
+| End the conflict with a version that has no link. | A server may drop the link without reversing the merge, and clients' entries stay in the other chart either way. |
 
-**Cost.** Each command of the source reads 70 keys of each linked chart while the conflict is open. An import with a link traverses its sorted input three times, and reads each linked `Patient` and its ledger twice. Until an operator resolves it, those three lists fail even if the source has moved every resource to the survivor.
-
-**Limit.** If another source or a record interface gives a linked chart its first entry of any other type, the other charts get that mark with the source's next command ([merged-charts](bugs/linked-chart-is-marked-late.md)).
+**Cost.** A merge takes 136 writes, and as many at its resolution. Most of those lists then remain as empty Bundles. Each command of the source reads each marked list twice while the conflict is open, and an undo reads each `Patient` that it visits once more.
+Until an operator resolves the conflict, both charts are unreadable without the flag for incomplete lists, even if the source has moved every resource to the survivor.

@@ -2,7 +2,7 @@
 
 **Problem.** Import removes a patient's mark only from the lists in that binding's `MarkedKeys`. A list and a binding are separate records, so a recovery or a restore can leave the mark without the key.
 
-**Rule.** The import that ends a source's `restored` conflict reads the lists of each of the source's bindings, and adds every key that has the patient's mark to `MarkedKeys`.
+**Rule.** The import that ends a source's `restored` conflict reads all lists of each of the source's bindings, and adds every key that has the patient's mark to `MarkedKeys`.
 
 - If the source has exported the list's type, the mark may be that of a lost gap. So it becomes a gap, which only a complete export closes that is at least as new as the source's last one.
 - Otherwise only a merge can have set it. Every command renews the marks of open merges, so the import clears it unless one is open.
@@ -14,8 +14,8 @@ Until then only a complete export of its type clears a tracked mark, because a s
 |---|---|
 | Clear each mark that no binding justifies. | The mark may be the only evidence that the list lacks entries. |
 | Examine the lists that the import visits anyway. | A merge marks lists that have no ledger. |
-| Read all 69 lists of each chart. | That is 69 reads for each patient after the restore of one key. |
+| Read only the source's types and the three that the FHIR API writes. | A merge marks every type, and all of those lists can be lost (s2chart-14). |
 
-**Cost.** That import reads one list for each patient and type: the source's types, and the three that the FHIR API writes. If one of those has the patient's mark, it reads all 69. The time was not measured. A list can need a complete export although it lacks nothing.
+**Cost.** That import reads 69 lists for each patient. A list can need a complete export although it lacks nothing.
 
-**Limit.** A merge's mark on a list of any other type is not found if none of those lists has kept its mark. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.
+**Limit.** A merge's marks in a chart without a patient of the source are found only through its open or accepted conflict. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.

@@ -1,8 +1,8 @@
 # A link to a survivor outside the map marks nothing
 
-- **ID:** s2import-14. **Status:** open.
+- **ID:** s2import-14. **Status:** fixed.
 - **Found by:** a model-run tester of import and restore.
 - **Symptom:** An incremental export has only the duplicate, and its map only that row. The conflict opens, but the bound survivor has no allergies.
-- **Cause:** The link becomes an `unmapped` reference, for which `ListMergedCharts` in `fhirimport/merge` finds no chart.
-- **Proposed rule:** Resolve such a link through the source's binding of that patient, or refuse the map.
-- **Test:** `TestKnownBugLinkToASurvivorOutsideTheMapMarksNothing`.
+- **Cause:** The link became an `unmapped` reference, which names no chart.
+- **Fix:** Such a link leads to the chart of that patient's binding. See [the rule](../merged-patients.md), which has the cost.
+- **Test:** `TestLinkToASurvivorOutsideTheMapMarksItsBoundChart` and `TestEveryStatedLinkMarksBothChartsUntilItIsResolved`.

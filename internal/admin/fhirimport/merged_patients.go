@@ -3,7 +3,6 @@ package fhirimport
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -47,23 +46,23 @@ func (b *batch) markSplitCharts(ctx context.Context) error {
 	}
 	for _, list := range b.lists {
 		for _, conflict := range list.result.Ledger.Conflicts {
-			chartIDs, err := b.findMergedCharts(ctx, conflict)
+			err := b.visitMergedCharts(ctx, conflict, func(chartID string, linking fhir.SourcePatient) error {
+				return b.bindings.markSplitChart(ctx, chartID, linking)
+			})
 			if err != nil {
 				return err
-			}
-			linking := fhir.HashPatientID(fhir.Reference{Name: fhir.Name(conflict.Resource)}.GetID())
-			for _, chartID := range chartIDs {
-				if err := b.bindings.markSplitChart(ctx, chartID, linking); err != nil {
-					return err
-				}
 			}
 		}
 	}
 	return nil
 }
 
-// findMergedCharts returns the IDs of the charts on both sides of a patient-merged conflict, and nil for any other.
-func (r *importRun) findMergedCharts(ctx context.Context, conflict merge.Conflict) (chartIDs []string, err error) {
+// visitMergedCharts calls visit for the charts on both sides of a patient-merged conflict, and for none of any other.
+// linking is the patient that has the link.
+func (r *importRun) visitMergedCharts(
+	ctx context.Context, conflict merge.Conflict, visit func(chartID string, linking fhir.SourcePatient) error,
+) error {
+	var chartIDs []string
 	baseURL := cmp.Or(r.plan.Options.BaseURL, r.plan.Export.BaseURL, r.previousBaseURL)
 	for _, reference := range conflict.ListLinks() {
 		chartIDs = append(chartIDs, chart.ParsePatientID(conflict.Key), fhir.ParseChartReference(reference, baseURL))
@@ -71,28 +70,52 @@ func (r *importRun) findMergedCharts(ctx context.Context, conflict merge.Conflic
 			patient := fhir.HashPatientID(sourceID)
 			shard, _, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, plan.GetPatientShard(patient)))
 			if err != nil {
-				return nil, err
+				return err
 			}
 			chartIDs = append(chartIDs, shard.Bindings[patient].ListCharts()...)
 		}
 	}
-	return slices.DeleteFunc(mergeKeys(chartIDs, nil), func(chartID string) bool { return chartID == "" }), nil
+	linking := fhir.HashPatientID(fhir.Reference{Name: fhir.Name(conflict.Resource)}.GetID())
+	for _, chartID := range mergeKeys(chartIDs, nil) {
+		if chartID == "" || r.erasures.HasChartKey(chart.FormatPatientKey(chartID)) {
+			continue
+		}
+		if err := visit(chartID, linking); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// markSplitChart marks every list of the chart with chartID, if that exists. linking is the patient that has the link.
+// markSplitChart marks every list of the chart with chartID, if that exists.
 func (s *bindingStage) markSplitChart(ctx context.Context, chartID string, linking fhir.SourcePatient) error {
-	if _, isMarked := s.split.markedCharts.Load(chartID); isMarked || s.erasures.HasChartKey(chart.FormatPatientKey(chartID)) {
+	if _, isMarked := s.split.markedCharts.Load(chartID); isMarked {
 		return nil
 	}
 	owner, exists, err := s.findMarkOwner(ctx, chartID, linking)
 	if err != nil || !exists {
 		return err
 	}
-	shard, keys := plan.GetPatientShard(owner), listSplitKeys(chartID)
+	keys := listSplitKeys(chartID)
 	s.split.addKeys(owner, keys)
+	if err := s.trackKeys(ctx, owner, keys); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := s.writeMark(ctx, key, formatMarkOwner(s.source.Name, owner), true); err != nil {
+			return bulk.DescribeRecordError(key, err)
+		}
+	}
+	s.split.markedCharts.Store(chartID, true)
+	return nil
+}
+
+// trackKeys adds keys to the MarkedKeys of owner, whose binding an undo may have removed.
+func (s *bindingStage) trackKeys(ctx context.Context, owner fhir.SourcePatient, keys []string) error {
+	shard := plan.GetPatientShard(owner)
 	s.addShard(&s.gapShards, shard)
-	err = s.updateShard(ctx, shard, func(stored *ledgerShard) error {
-		binding := stored.Bindings[owner] // An undo may have removed that of linking.
+	return s.updateShard(ctx, shard, func(stored *ledgerShard) error {
+		binding := stored.Bindings[owner]
 		previousCount := len(binding.MarkedKeys)
 		if binding.MarkedKeys = mergeKeys(binding.MarkedKeys, keys); len(binding.MarkedKeys) == previousCount {
 			return bulk.ErrUnchanged
@@ -103,16 +126,6 @@ func (s *bindingStage) markSplitChart(ctx context.Context, chartID string, linki
 		stored.Bindings[owner] = binding
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		if err := s.writeMark(ctx, key, formatMarkOwner(s.source.Name, owner), true); err != nil {
-			return bulk.DescribeRecordError(key, err)
-		}
-	}
-	s.split.markedCharts.Store(chartID, true)
-	return nil
 }
 
 // findMarkOwner returns the patient whose binding tracks the marks of the chart with chartID: one that the source has

@@ -9,9 +9,9 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/chart"
-	"pickett.example/maskstore/internal/fhirapi"
 )
 
 // This file finds the marks that a binding's MarkedKeys lack after a restore. See journal/untracked-marks.md.
@@ -23,7 +23,6 @@ func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
 		return nil
 	}
 	exportedTypes := s.listExportedTypes()
-	types := mergeKeys(exportedTypes, fhirapi.ListWritableTypes())
 	var lastExport order.Export
 	for _, past := range s.state.PastExports {
 		if past.Export.Sequence > lastExport.Sequence {
@@ -35,7 +34,10 @@ func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
 		if err != nil {
 			return 0, err
 		}
-		untrackedKeys, err := s.findUntrackedKeys(ctx, stored.Bindings, types)
+		if err := s.trackResolvedMerges(ctx, stored.Ledgers); err != nil {
+			return 0, err
+		}
+		untrackedKeys, err := s.findUntrackedKeys(ctx, stored.Bindings)
 		if err != nil || len(untrackedKeys) == 0 {
 			return encodedBytes, err
 		}
@@ -59,6 +61,25 @@ func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
 	})
 }
 
+// trackResolvedMerges tracks the marks that a merge has left in a chart to which the source has bound no patient.
+func (s *bindingStage) trackResolvedMerges(ctx context.Context, ledgers map[string]merge.Ledger) error {
+	for _, ledger := range ledgers {
+		for _, conflict := range ledger.Accepted {
+			err := s.visitMergedCharts(ctx, conflict, func(chartID string, linking fhir.SourcePatient) error {
+				owner, exists, err := s.findMarkOwner(ctx, chartID, linking)
+				if err != nil || !exists || owner != linking || chartID == chart.ParsePatientID(conflict.Key) {
+					return err // findUntrackedKeys reads that chart.
+				}
+				return s.trackKeys(ctx, owner, listSplitKeys(chartID))
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // awaitsRepeatedImports reports whether the ledger is restored, and no operator has confirmed it up to this command.
 func (r *importRun) awaitsRepeatedImports() bool {
 	return r.state.hasRestoredLedger() && !r.source.ConfirmsLedger
@@ -76,10 +97,8 @@ func (s *bindingStage) listExportedTypes() []string {
 }
 
 // findUntrackedKeys returns, by patient, the keys that have the patient's mark, and that the binding's MarkedKeys lack.
-// It reads the patient's charts since the oldest run that can be undone, and skips those without a mark among types.
-func (s *bindingStage) findUntrackedKeys(
-	ctx context.Context, bindings bindingMap, types []string,
-) (map[fhir.SourcePatient][]string, error) {
+// It reads the patient's charts since the oldest run that can be undone.
+func (s *bindingStage) findUntrackedKeys(ctx context.Context, bindings bindingMap) (map[fhir.SourcePatient][]string, error) {
 	untrackedKeys := map[fhir.SourcePatient][]string{}
 	for patient, binding := range bindings {
 		chartIDs := binding.ListHeldCharts()
@@ -88,10 +107,7 @@ func (s *bindingStage) findUntrackedKeys(
 		}
 		for _, chartID := range chartIDs {
 			owner := formatMarkOwner(s.source.Name, patient)
-			keys, err := s.listMarkedKeys(ctx, owner, chartID, types)
-			if err == nil && len(keys) > 0 { // A merge may have marked any type.
-				keys, err = s.listMarkedKeys(ctx, owner, chartID, chart.ResourceTypes)
-			}
+			keys, err := s.listMarkedKeys(ctx, owner, chartID)
 			if err != nil {
 				return nil, err
 			}
@@ -105,9 +121,9 @@ func (s *bindingStage) findUntrackedKeys(
 	return untrackedKeys, nil
 }
 
-// listMarkedKeys returns the keys of the lists of types in the chart with chartID that have the mark of owner.
-func (s *bindingStage) listMarkedKeys(ctx context.Context, owner, chartID string, types []string) (keys []string, err error) {
-	for _, resourceType := range types {
+// listMarkedKeys returns the keys of the lists in the chart with chartID that have the mark of owner.
+func (s *bindingStage) listMarkedKeys(ctx context.Context, owner, chartID string) (keys []string, err error) {
+	for _, resourceType := range chart.ResourceTypes {
 		key := chart.FormatKey(chartID, resourceType)
 		list, err := s.store.ReadIfDecryptable(ctx, key)
 		if err != nil {

@@ -145,8 +145,44 @@ func TestSurvivingMarkOfAMergeEndsOnAListOfAClientsType(t *testing.T) {
 }
 
 func TestOnlySurvivingMarkOfAMergeEnds(t *testing.T) {
+	t.Parallel()
+	checkSurvivingMergeMark(t, fhirapi.ListWritableTypes())
+}
+
+// newMergeWithAnotherSourcesChart returns a cluster in which north can link its patient 1 with the chart 0 of south.
+func newMergeWithAnotherSourcesChart(t *testing.T) (*testCluster, testImport) {
+	c := newNamedCluster(t, "own")
+	c.checkConflicts(c.newImport("north", formatPatient(1, "A", 1940)))
+	c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940), formatAllergy("a", 0, "soy")).sharePatientIDs())
+	return c, c.newImport("north", formatLinkedPatient(1, "replaced-by", 0))
+}
+
+// s2chart-14
+func TestRestoredMarkOfAResolvedMergeEndsInAnotherSourcesChart(t *testing.T) {
+	c, linked := newMergeWithAnotherSourcesChart(t)
+	c.checkConflicts(linked, patientMerged)
+	saved := c.beginBackup().Finish()
+	c.keepConflicts(patientMerged)
+	c.loseRecords(formatKey(0), formatSourceKey("north"))
+	c.restoreUnlessOtherPerson(saved)
+	c.checkIncompleteMark(formatKey(0), true)
+	c.keepConflicts(merge.ReasonRestored)
+	c.keepConflicts(patientMerged)
+	c.checkIncompleteMark(formatKey(0), false)
+}
+
+// s2chart-14: the import of the merge is not repeated.
+func TestKnownBugMarkOfALostMergeStaysInAnotherSourcesChart(t *testing.T) {
 	knownbug.ExpectFailure(t, "s2chart-14", "IsIncomplete = true, expected false", func(t *testing.T) {
-		checkSurvivingMergeMark(t, fhirapi.ListWritableTypes())
+		c, linked := newMergeWithAnotherSourcesChart(t)
+		saved := c.beginBackup().Finish()
+		c.checkConflicts(linked, patientMerged)
+		duplicateKey := formatListKey(1, patientType)
+		c.loseRecords(duplicateKey, formatShardKey("north", plan.GetShard(duplicateKey)), formatSourceKey("north"),
+			formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("1"))))
+		c.restoreUnlessOtherPerson(saved)
+		c.keepConflicts(merge.ReasonRestored)
+		c.checkIncompleteMark(formatKey(0), false)
 	})
 }
 
