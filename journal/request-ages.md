@@ -8,7 +8,7 @@ The fault model allows any wall clock, but [the median of the servers' clocks](b
 
 | Option | Against |
 |---|---|
-| The lower of the servers' and the writer's time | One NTP source moves both. It is the fallback for a table without a stamp. |
+| The lower of the servers' and the writer's time | One NTP source moves both. It is the fallback while most servers run cde44df9. |
 | Each server hides its recent forward steps | It forgets them at a restart. A group whose halves differ for long still moves the median, without any step. |
 | A time for each record in each server's memory | It grows with the records, and a restart loses it. |
 | A new table format | Clients of cde44df9 could not read it during an upgrade. |
@@ -19,13 +19,12 @@ The fault model allows any wall clock, but [the median of the servers' clocks](b
 - The monotonic reading that orders batches cannot serve. It counts forward steps of the wall clock, so that a paused machine proves no false order.
 - The (b+1)th highest of the members' intervals is biased upward by the spread of their replies. At 100 writes a second that would add up, so a stamp lasts 10 s, and each new one gives up the duration of its Prepare.
 - A restarted member proves only its uptime. A stamp is replaced whenever fewer than b+1 members show that it is recent. A later and better proof would otherwise age the entries that were added meanwhile.
-- A membership change moves other servers to a member's index, and they have long uptimes. So a vote from another run is also limited by how far both wall clocks have moved,
-  and by a reading of that run under another index. Such a reading never raises a vote, because a liar may have reported the run's ID.
+- A membership change moves other servers to a member's index, and they have long uptimes. So a member with another run ID proves its uptime only within the stamp's epoch.
+  The first design bounded that vote by the members' and the writer's wall clocks, and used the same two for a table without a stamp. That was wrong, because they [step together](bugs/server-clocks-expire-request-ids.md).
 - A client of cde44df9 keeps the stamp, and dates its entries by its own clock. The stamp therefore names the last entry that it covers, and only later ones are shifted by the members' lead.
   Shifting all of them would let nothing expire while both releases take turns.
 - A breached client can forge a stamp by which nothing ages. A writer therefore stores a shifted table that has evicted requests before it lets that table refuse its request.
 
 ## What remains
 
-An ID can expire early only if the servers' and the writer's wall clocks both step forward, and also one of these holds: the table is from cde44df9, `settle` or a backup; or new members, liars and moved members that missed the stamp's Prepare are b+1 together.
-Clients of cde44df9 still expire entries by their own clocks.
+Clients of cde44df9 expire entries by their own clocks, so the encoded times have [an offset](bugs/earlier-release-expires-ids-that-slow-servers-dated.md).

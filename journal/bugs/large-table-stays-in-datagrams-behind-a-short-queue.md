@@ -1,10 +1,12 @@
 # Writes of a busy record time out behind a short queue
 
-- **ID:** s2write-3. **Promises:** F5, N7. **Status:** open. New since the fix of lossy-editors.
+- **ID:** s2write-3. **Promises:** F5, N7. **Status:** fixed. It was new since the fix of lossy-editors.
 - **Found by:** a model-run tester of writers' turns.
 - **Symptom:** A record has 4,000 recent request IDs. On an idle link of 2 Mbit/s with a queue of 30 KB (`tc tbf`), 15 of 18 runs of `maskstore put --request-id` with two bytes missed their 10 s.
   With cde44df9 each took about 3 s. With 2,500 IDs, at 4 Mbit/s, or with a queue of 300 KB, none failed.
 - **Cause:** `recordLossLocked` ignores the loss of a message with a table until its sixth transmission (`minTableTransmissionCount`). Each repetition overflows the queue again, so the client stays in datagrams.
   A build with that constant at 0 had no failure.
-- **Proposed rule:** Count the loss at once if the operation is stalled, or if a transmission has lost most of its fragments. Random loss takes only a few.
-- **Test:** None. The simulator did not show it with 4,000 writes, which took 48 s.
+- **Fix:** The loss counts at once if the operation is stalled, which it is after 250 ms.
+- **Test:** `TestWriteWithALargeTableLeavesDatagramsBehindAShortQueue` in internal/harness/simulation. Its nine writes took 4.9 to 7.5 s before, and 0.6 to 2.4 s after.
+- **Cost:** A lossy editor whose round stalls can move to TLS sooner.
+- **Failed attempt:** Without any exemption for tables the writes are as fast, but `TestNoEditWithARequestIDStarvesBesidePacketLossAndLiars` has timeouts again.

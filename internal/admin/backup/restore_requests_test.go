@@ -8,7 +8,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -38,25 +37,27 @@ func TestSkippedRecordGetsTheBackupsRequests(t *testing.T) {
 	}
 }
 
+// 0.6 listed-3
 func TestRequestAppliesOnceAcrossAMoveToOtherSecrets(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "listed-3", "the repetition has replaced a later write", func(t *testing.T) {
-		source, target := startCluster(t, 0), startCluster(t, 0)
-		r := source.NewCommandRunner()
-		r.WriteFile("first", "first")
-		r.WriteFile("second", "second")
-		r.CheckCommand("put note first --request-id first", 0, "")
-		r.CheckCommand("put note second", 0, "")
-		r.CheckCommand("export backup", 0, "")
-		adminConfig, err := config.LoadClient(r.ConfigPath)
-		requireNoError(t, err)
-		requireNoError(t, os.Symlink(adminConfig.SecretsFile, filepath.Join(r.Directory, "secrets")))
-		r = r.UseConfig(target.Processes.AdminConfigPath())
-		r.CheckCommand("restore --no-erasure-log --secrets secrets backup", 0, "stored 1")
-		_ = r.NewCommand("put note first --request-id first").Run() // A refusal would be correct too.
-		current, err := target.Records.Read(t.Context(), "note")
-		if requireNoError(t, err); string(current.Value) == "first" {
-			t.Error("the repetition has replaced a later write")
-		}
-	})
+	source, target := startCluster(t, 0), startCluster(t, 0)
+	r := source.NewCommandRunner()
+	r.WriteFile("first", "first")
+	r.WriteFile("second", "second")
+	r.CheckCommand("put note first --request-id first", 0, "")
+	r.CheckCommand("put note second", 0, "")
+	r.CheckCommand("put anchored first --if-absent", 0, "")
+	r.CheckCommand("export backup", 0, "")
+	adminConfig, err := config.LoadClient(r.ConfigPath)
+	requireNoError(t, err)
+	requireNoError(t, os.Symlink(adminConfig.SecretsFile, filepath.Join(r.Directory, "secrets")))
+	r = r.UseConfig(target.Processes.AdminConfigPath())
+	r.CheckCommand("restore --no-erasure-log --secrets secrets backup", 0, "stored 2")
+	_ = r.NewCommand("put note first --request-id first").Run() // A refusal would be correct too.
+	current, err := target.Records.Read(t.Context(), "note")
+	if requireNoError(t, err); string(current.Value) == "first" {
+		t.Error("the repetition has replaced a later write")
+	}
+	r.CheckCommand("put note second", 0, "")
+	r.CheckCommand("put anchored second --request-id second", 0, "")
 }

@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/commandlock"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -21,6 +22,8 @@ type stateRestorer struct {
 	options   RestoreOptions
 	deletions keylessDeletions // of the cluster and the backup
 	scan      deletionScan
+	// hasOtherSecrets means that a request has another stored ID in this cluster than in the backup.
+	hasOtherSecrets bool
 	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
 	deletionsErr error
 	// outdatedLogErr wraps erasure.ErrOutdatedLog, or is nil. It does not prolong the suspension.
@@ -40,6 +43,8 @@ func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *state
 		store:   &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun},
 		source:  source,
 		options: options,
+
+		hasOtherSecrets: source.keyring.GetRecordID(keylessDeletionsKey) != c.Keyring.GetRecordID(keylessDeletionsKey),
 	}
 }
 
@@ -98,6 +103,7 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record bulk.Record) (
 	if s.erasures.HasKey(record.Key) {
 		return Difference{Key: record.Key, Reason: string(bulk.OutcomeErased)}, nil
 	}
+	record.Requests = requesttable.ConvertBackupRequests(record.Requests, s.hasOtherSecrets)
 	source, _ := bulk.ParseStateKey(record.Key)
 	overwrite := s.options.Overwrite
 	if overwrite && bulk.IsStateKey(record.Key) {

@@ -54,6 +54,7 @@ func buildSettledTable(candidates []StoredCandidate, settled wire.Version, now t
 		}
 		table.Entries = append(table.Entries, entry)
 	}
+	table.RaiseTimesToLatest(now)
 	return table
 }
 

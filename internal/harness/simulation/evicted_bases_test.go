@@ -5,7 +5,6 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -28,9 +27,7 @@ func checkConflictWithAnEvictedBase(t *testing.T, kind operationKind, created wi
 
 func TestUnfinishedWriteExplainsAConflictAfterItsEviction(t *testing.T) {
 	t.Run("blind", func(t *testing.T) { checkConflictWithAnEvictedBase(t, kindWrite, wire.Version{Counter: 1}) })
-	t.Run("conditional", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "checker-3", "result is Illegal", func(t *testing.T) {
-			checkConflictWithAnEvictedBase(t, kindConditionalWrite, wire.Version{}.NextSlot())
-		})
+	t.Run("conditional", func(t *testing.T) { // checker-3
+		checkConflictWithAnEvictedBase(t, kindConditionalWrite, wire.Version{}.NextSlot())
 	})
 }

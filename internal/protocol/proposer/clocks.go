@@ -43,7 +43,7 @@ func (c *call) recordClocks(prepared *register.PrepareResult) {
 	c.votedTime = voteOnTime(readings, now)
 	c.clocks = requesttable.ClockReadings{
 		Members: readings, RoundDuration: min(max(now.Sub(c.contention.attemptStartedAt), 0), requesttable.Retention),
-		VotedTime: c.votedTime, OwnTime: now, VouchCount: prepared.VouchCount,
+		VotedTime: c.votedTime, OwnTime: now, VouchCount: prepared.VouchCount, Epoch: prepared.Base.Epoch,
 	}
 	if c.start.receivedAt.IsZero() {
 		c.start = callStart{readings, c.votedTime, now}

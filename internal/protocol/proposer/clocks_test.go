@@ -174,3 +174,33 @@ func TestRequestIDOutlastsASmallStepOfMostServerClocks(t *testing.T) {
 func TestRequestIDOutlastsALargeStepOfMostServerClocks(t *testing.T) {
 	checkRepetitionAfterClockStep(t, requesttable.Retention+time.Minute, 0)
 }
+
+// server-clocks
+func TestRequestIDWithoutAStampOutlastsAStepOfAllClocks(t *testing.T) {
+	step := requesttable.Retention + time.Minute
+	checkRepetitionAfterClockStep(t, step, step)
+}
+
+// A tag without a stamp would otherwise refuse its request for ever.
+func TestRefusalByATagStoresItsStamp(t *testing.T) {
+	const tag = 1 << 60
+	table := makeFullTable(1, serverTime.Add(-time.Hour))
+	table.Entries[0].ID = requesttable.AddTag(1, tag)
+	env := &scriptedEnvironment{stores: []bool{true}}
+	env.addPrepare(3, true, makeState(makeETag(2), 2, table))
+	errRepetition, hasTag := errors.New("repetition"), false
+	_, err := Write(env, Request{
+		Tag: tag, ReportTag: func(isFound bool) { hasTag = isFound }, NeedsStableBase: true,
+		Change: func(register.ReadResult, wire.Version) (Effect, error) { return Effect{}, errRepetition },
+	})
+	if !errors.Is(err, errRepetition) || !hasTag {
+		t.Fatalf("Write returned %v and hasTag is %t, expected %v and true", err, hasTag, errRepetition)
+	}
+	const elapsed = requesttable.Retention + time.Minute
+	now := serverTime.Add(elapsed)
+	stored, _ := requesttable.Decode(env.sent[0].Table)
+	stored.AlignTimes(requesttable.ClockReadings{Members: makeClocks(elapsed), VotedTime: now, OwnTime: now, VouchCount: 3, Epoch: 1})
+	if stored.HasTag(tag, now) {
+		t.Errorf("the tag has not expired %v after the refusal", elapsed)
+	}
+}

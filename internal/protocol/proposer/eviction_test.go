@@ -72,6 +72,8 @@ func TestFullTableRefusesOnlyRequestsWithoutAnAnchor(t *testing.T) {
 	} {
 		env := &scriptedEnvironment{stores: []bool{true}}
 		var table requesttable.Table
+		stampedAt := serverTime.Add(-test.age)
+		table.AlignTimes(requesttable.ClockReadings{Members: makeClocks(-test.age), VotedTime: stampedAt, OwnTime: stampedAt, VouchCount: 3, Epoch: 1})
 		for index := range uint64(requesttable.MaxRetainedCount) {
 			table.Evicted.AddEntry(&requesttable.Entry{ID: (index + 1) << 32, UnixSeconds: uint32(env.Now().Add(-test.age).Unix())})
 		}

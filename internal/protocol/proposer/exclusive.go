@@ -50,7 +50,11 @@ func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttabl
 		return nil, ErrTableFull
 	}
 	if c.request.Tag != 0 {
-		c.request.ReportTag(table.HasTag(c.request.Tag, c.votedTime))
+		hasTag := table.HasTag(c.request.Tag, c.votedTime)
+		c.request.ReportTag(hasTag)
+		if hasTag { // The tag may not age until its aligned time is stored, and it may refuse this request.
+			prepared.Base.Table = table.Encode()
+		}
 	}
 	p, err := c.evaluateBatch(prepared.Base, table)
 	// A false condition may become true, so it needs an entry if another call may evaluate the same request.

@@ -3,7 +3,6 @@ package proposer
 import (
 	"math"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -64,12 +63,5 @@ func TestRecordAcceptsARequestIDAfterManyOthers(t *testing.T) {
 		if _, err := env.runWrite(Request{ID: requestID}); err != nil {
 			t.Errorf("Write returned %v, expected a success", err)
 		}
-	})
-}
-
-func TestRequestIDWithoutAStampOutlastsAStepOfAllClocks(t *testing.T) {
-	knownbug.ExpectFailure(t, "server-clocks", "the repetition was applied again", func(t *testing.T) {
-		step := requesttable.Retention + time.Minute
-		checkRepetitionAfterClockStep(t, step, step)
 	})
 }

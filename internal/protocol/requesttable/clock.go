@@ -3,6 +3,8 @@ package requesttable
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -27,16 +29,20 @@ const (
 	// stampOutcome marks the group of evicted requests that encodes a Stamp. Release 0.6.0 keeps it like any other.
 	stampOutcome Outcome = 4
 	// The first byte of each ID in that group is a member's index plus 1, or one of these.
-	writerTimeField = 0xfe
-	lastEntryField  = 0xff
+	epochField     = 0xfd
+	offsetField    = 0xfe
+	lastEntryField = 0xff
+	fieldValueMask = 1<<wire.UptimeBits - 1
 )
 
 // Stamp has the members' uptimes at one of the table's times. The zero Stamp has none.
 type Stamp struct {
 	unixSeconds uint32
-	// writerUnixSeconds is the wall clock of the writer that took the readings.
-	writerUnixSeconds uint32
-	readings          []stampReading // in the order of the members
+	epoch       uint64         // within which each index names one server
+	readings    []stampReading // in the order of the members
+	// offsetSeconds is added to the covered times when they are encoded. No writer's clock was further ahead of the members'.
+	// A client of release 0.6.0 compares the encoded times with its own clock.
+	offsetSeconds uint32
 	// lastEntryTag, unless 0, is the computeEntryTag of the last entry that the stamp covers.
 	// A client of release 0.6.0 has added the later ones, and dated them by its own clock.
 	lastEntryTag uint64
@@ -65,6 +71,7 @@ type ClockReadings struct {
 	// VotedTime is the members' wall clock, and OwnTime the writer's.
 	VotedTime, OwnTime time.Time
 	VouchCount         int // b+1
+	Epoch              uint64
 }
 
 // computeLead returns how far the members' wall clock is ahead of the writer's, or 0 within clockTolerance.
@@ -75,56 +82,141 @@ func (r *ClockReadings) computeLead() time.Duration {
 	return 0
 }
 
+// computeUnstampedShift returns the shift for times without a stamp, of which the newest has minAge. Nothing
+// proves that any time has passed since that one. A writer of release 0.6.0 may have dated them by its own clock.
+func (r *ClockReadings) computeUnstampedShift(minAge time.Duration) time.Duration {
+	return max(r.computeLead(), minAge)
+}
+
 // AlignTimes shifts the times in t, so that no age at readings.VotedTime exceeds the time that has really passed.
 // needsStoring means that evicted requests, which can refuse every write with an ID, may not age until t is stored.
 func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
 	now, shift := readings.VotedTime, time.Duration(0)
 	elapsed, isRecent, isMeasured := t.Stamp.measureElapsedTime(readings)
-	tableTime := now
-	if isMeasured {
+	tableTime, offset := now, time.Duration(t.Stamp.offsetSeconds)*time.Second
+	switch {
+	case isMeasured:
 		drift := computeAge(t.Stamp.unixSeconds, now) + time.Duration(now.Nanosecond()) - elapsed
 		if drift.Abs() > clockTolerance {
 			shift = drift.Truncate(time.Second)
 		}
 		tableTime = now.Add(shift - drift)
-	} else if t.needsStamp() {
-		shift = readings.computeLead() // A request then ages only as far as two independent wall clocks agree.
+	case !t.needsStamp():
+	case len(newStamp(now, readings).readings) > 0:
+		shift = readings.computeUnstampedShift(t.computeMinAge(now))
+	default: // Members of release 0.6.0 report no uptimes, so a request ages as far as two wall clocks agree.
+		shift = max(readings.computeLead(), offset)
 	}
 	t.shiftTimes(shift, max(shift, readings.computeLead()), now)
 	t.Stamp.lastEntryTag = 0
 	if isRecent {
 		t.Stamp.unixSeconds += uint32(shift / time.Second)
+	} else {
+		t.Stamp = newStamp(tableTime, readings)
+	}
+	if len(t.Stamp.readings) == 0 {
 		return false
 	}
-	t.Stamp = newStamp(tableTime, readings)
-	return shift > maxUnstoredShift && len(t.Stamp.readings) > 0 && t.Evicted.countSlots(now) > 0
+	t.Stamp.offsetSeconds = readings.computeOffsetSeconds(offset - shift)
+	return !isRecent && shift > maxUnstoredShift && t.Evicted.countSlots(now) > 0
+}
+
+// computeOffsetSeconds returns at least minOffset, so that no encoded time falls.
+func (r *ClockReadings) computeOffsetSeconds(minOffset time.Duration) uint32 {
+	offset := max(minOffset, 0)
+	if lag := r.OwnTime.Sub(r.VotedTime); lag > offset+clockTolerance {
+		offset = lag
+	}
+	return uint32(min(offset/time.Second, maxLeadSeconds))
+}
+
+// computeMinAge returns the age of the newest request of t, which must have one.
+func (t *Table) computeMinAge(now time.Time) time.Duration {
+	minAge := time.Duration(math.MaxInt64)
+	for unixSeconds := range t.iterateTimes(len(t.Entries)) {
+		minAge = min(minAge, computeAge(*unixSeconds, now))
+	}
+	return minAge
+}
+
+// iterateTimes yields the times of the first entryCount entries, and those of the evicted requests.
+func (t *Table) iterateTimes(entryCount int) iter.Seq[*uint32] {
+	return func(yield func(*uint32) bool) {
+		for index := range entryCount {
+			if !yield(&t.Entries[index].UnixSeconds) {
+				return
+			}
+		}
+		for index := range t.Evicted {
+			if !yield(&t.Evicted[index].unixSeconds) {
+				return
+			}
+		}
+	}
+}
+
+// RaiseTimesToLatest gives all requests of t the time of the newest, so that a forged time shortens no other's retention.
+// referenceTime is within 68 years of the times.
+func (t *Table) RaiseTimesToLatest(referenceTime time.Time) {
+	latest := uint32(referenceTime.Add(-t.computeMinAge(referenceTime)).Unix())
+	for unixSeconds := range t.iterateTimes(len(t.Entries)) {
+		*unixSeconds = latest
+	}
 }
 
 // AlignRequests is AlignTimes for the requests of a backup, which has no Stamp.
 func AlignRequests(requests []Request, readings ClockReadings) []Request {
+	minAge := time.Duration(math.MaxInt64)
+	for _, request := range requests {
+		minAge = min(minAge, computeAge(request.UnixSeconds, readings.VotedTime))
+	}
 	aligned := slices.Clone(requests)
 	for index := range aligned {
-		shiftTime(&aligned[index].UnixSeconds, readings.computeLead(), readings.VotedTime)
+		shift := readings.computeUnstampedShift(minAge)
+		if aligned[index].ID == wildcardID { // It refuses new requests too, which an old backup must not do.
+			shift = readings.computeLead()
+		}
+		shiftTime(&aligned[index].UnixSeconds, shift, readings.VotedTime)
 	}
 	return aligned
 }
 
-// RemoveStamp dates the requests of t by the later of the members' and the writer's clock at the stamp.
-// Without a stamp, the correction of the slower clock would otherwise expire them.
+// RemoveStamp gives the requests of t their encoded times, which are right by the later of the members' and the writers' clocks.
 func (t *Table) RemoveStamp() {
-	lead := int32(t.Stamp.writerUnixSeconds - t.Stamp.unixSeconds)
+	*t = t.addOffset()
 	t.Stamp = Stamp{}
-	if lead <= int32(clockTolerance/time.Second) {
-		return
+}
+
+// addOffset returns t with its encoded times.
+func (t *Table) addOffset() Table {
+	shifted := *t
+	if t.Stamp.offsetSeconds != 0 {
+		shifted.Entries = slices.Clone(t.Entries)
+		shifted.Evicted = slices.Clone(t.Evicted)
+		shifted.addToCoveredTimes(t.Stamp.offsetSeconds)
 	}
-	t.Entries = slices.Clone(t.Entries)
-	t.Evicted = slices.Clone(t.Evicted)
-	for index := range t.Entries {
-		t.Entries[index].UnixSeconds += uint32(min(lead, maxLeadSeconds))
+	return shifted
+}
+
+// addToCoveredTimes adds seconds, modulo 2^32, to the time of t.Stamp and to those that it covers.
+func (t *Table) addToCoveredTimes(seconds uint32) {
+	t.Stamp.unixSeconds += seconds
+	if coveredCount, isKnown := t.countCoveredEntries(); isKnown {
+		for unixSeconds := range t.iterateTimes(coveredCount) {
+			*unixSeconds += seconds
+		}
 	}
-	for index := range t.Evicted {
-		t.Evicted[index].unixSeconds += uint32(min(lead, maxLeadSeconds))
+}
+
+// countCoveredEntries returns the number of entries up to the last one of t.Stamp.
+// If that one has been evicted, isKnown is false, and any request may follow it.
+func (t *Table) countCoveredEntries() (count int, isKnown bool) {
+	tag := t.Stamp.lastEntryTag
+	if tag == 0 {
+		return len(t.Entries), true
 	}
+	count = 1 + slices.IndexFunc(t.Entries, func(entry Entry) bool { return computeEntryTag(entry.ID) == tag })
+	return count, count > 0
 }
 
 // needsStamp is false if the horizon protects every request of t, whenever its entry expires.
@@ -132,24 +224,17 @@ func (t *Table) needsStamp() bool {
 	return len(t.Evicted) > 0 || slices.ContainsFunc(t.Entries, func(entry Entry) bool { return !entry.IsAnchored })
 }
 
-// shiftTimes applies uncoveredShift to the entries that follow the last one of t.Stamp.
-// If that one has been evicted, any request may follow it.
+// shiftTimes applies uncoveredShift to the requests that may follow the last one of t.Stamp.
 func (t *Table) shiftTimes(shift, uncoveredShift time.Duration, now time.Time) {
-	coveredCount := len(t.Entries)
-	if tag := t.Stamp.lastEntryTag; tag != 0 {
-		coveredCount = 1 + slices.IndexFunc(t.Entries, func(entry Entry) bool { return computeEntryTag(entry.ID) == tag })
-		if coveredCount == 0 {
-			shift = uncoveredShift
-		}
+	coveredCount, isKnown := t.countCoveredEntries()
+	if !isKnown {
+		shift = uncoveredShift
 	}
-	for index := range t.Entries[:coveredCount] {
-		shiftTime(&t.Entries[index].UnixSeconds, shift, now)
+	for unixSeconds := range t.iterateTimes(coveredCount) {
+		shiftTime(unixSeconds, shift, now)
 	}
 	for index := coveredCount; index < len(t.Entries); index++ {
 		shiftTime(&t.Entries[index].UnixSeconds, uncoveredShift, now)
-	}
-	for index := range t.Evicted {
-		shiftTime(&t.Evicted[index].unixSeconds, shift, now)
 	}
 }
 
@@ -160,7 +245,7 @@ func shiftTime(unixSeconds *uint32, shift time.Duration, now time.Time) {
 
 // newStamp returns the zero Stamp if too few members report their uptimes.
 func newStamp(tableTime time.Time, readings ClockReadings) Stamp {
-	stamp := Stamp{unixSeconds: uint32(tableTime.Unix()), writerUnixSeconds: uint32(readings.OwnTime.Unix())}
+	stamp := Stamp{unixSeconds: uint32(tableTime.Unix()), epoch: readings.Epoch & fieldValueMask}
 	// A member may have answered at the start of the round, and unixSeconds lacks the fraction. Uptimes are rounded down.
 	correction := readings.RoundDuration - time.Duration(tableTime.Nanosecond()) + 2*time.Millisecond
 	for member, clocks := range readings.Members {
@@ -184,14 +269,14 @@ func (s *Stamp) measureElapsedTime(readings ClockReadings) (elapsed time.Duratio
 			continue
 		}
 		current := readings.Members[stamped.member].Uptime
-		vote := current.Duration()
+		vote := current.Duration() // A member that has restarted did so after s.
 		if current.RunID() == stamped.uptime.RunID() {
 			vote -= stamped.uptime.Duration()
 			if vote.Abs() <= stampInterval {
 				recentCount++
 			}
-		} else {
-			vote = s.boundVoteOfOtherRun(current, readings)
+		} else if s.epoch != readings.Epoch&fieldValueMask {
+			vote = 0 // Another server may have taken the index, and may have started before s.
 		}
 		votes = append(votes, vote)
 	}
@@ -201,19 +286,6 @@ func (s *Stamp) measureElapsedTime(readings ClockReadings) (elapsed time.Duratio
 	slices.Sort(votes)
 	elapsed = votes[len(votes)-max(readings.VouchCount, 1)]
 	return elapsed, recentCount >= readings.VouchCount && elapsed <= stampInterval, true
-}
-
-// boundVoteOfOtherRun returns the vote of a member that has restarted since s, or has taken its index in a membership change.
-// The latter may have run for longer, so both wall clocks bound the vote. A reading of its run under another index
-// only lowers the vote, because a liar may have reported that run's ID.
-func (s *Stamp) boundVoteOfOtherRun(current wire.Uptime, readings ClockReadings) time.Duration {
-	vote := min(current.Duration(), computeAge(s.unixSeconds, readings.VotedTime), computeAge(s.writerUnixSeconds, readings.OwnTime))
-	for _, stamped := range s.readings {
-		if stamped.uptime.RunID() == current.RunID() {
-			vote = min(vote, current.Duration()-stamped.uptime.Duration())
-		}
-	}
-	return max(vote, 0)
 }
 
 // listEncodedGroups returns t.Evicted, followed by the stamp if t needs it.
@@ -226,29 +298,31 @@ func (t *Table) listEncodedGroups() EvictedRequests {
 		encoded := uint64(reading.member+1)<<wire.UptimeBits | uint64(reading.uptime)
 		group.ids = binary.BigEndian.AppendUint64(group.ids, encoded)
 	}
-	group.ids = binary.BigEndian.AppendUint64(group.ids, writerTimeField<<wire.UptimeBits|uint64(t.Stamp.writerUnixSeconds))
+	group.ids = binary.BigEndian.AppendUint64(group.ids, epochField<<wire.UptimeBits|t.Stamp.epoch)
+	group.ids = binary.BigEndian.AppendUint64(group.ids, offsetField<<wire.UptimeBits|uint64(t.Stamp.offsetSeconds))
 	group.ids = binary.BigEndian.AppendUint64(group.ids, cmp.Or(t.Stamp.lastEntryTag, t.computeLastEntryTag()))
 	return append(slices.Clip(t.Evicted), group)
 }
 
-// decodeStamp returns the zero Stamp unless group has each member once, in order, and then the two other fields.
+// decodeStamp returns the zero Stamp unless group has each member once, in order, and then the three other fields.
 func decodeStamp(group requestGroup) Stamp {
-	readingCount := group.countIDs() - 2
+	readingCount := group.countIDs() - 3
 	if readingCount < 1 {
 		return Stamp{}
 	}
-	writerTime, lastEntryTag := group.getID(readingCount), group.getID(readingCount+1)
-	if writerTime>>wire.UptimeBits != writerTimeField || lastEntryTag>>wire.UptimeBits != lastEntryField {
+	epoch, offset, lastEntryTag := group.getID(readingCount), group.getID(readingCount+1), group.getID(readingCount+2)
+	if epoch>>wire.UptimeBits != epochField || offset>>wire.UptimeBits != offsetField || lastEntryTag>>wire.UptimeBits != lastEntryField {
 		return Stamp{}
 	}
-	stamp, previousMember := Stamp{unixSeconds: group.unixSeconds, writerUnixSeconds: uint32(writerTime), lastEntryTag: lastEntryTag}, -1
+	stamp := Stamp{unixSeconds: group.unixSeconds, epoch: epoch & fieldValueMask, offsetSeconds: uint32(offset), lastEntryTag: lastEntryTag}
+	previousMember := -1
 	for index := range readingCount {
 		encoded := group.getID(index)
 		member := int(encoded>>wire.UptimeBits) - 1
 		if member <= previousMember {
 			return Stamp{}
 		}
-		uptime := wire.Uptime(encoded & (1<<wire.UptimeBits - 1))
+		uptime := wire.Uptime(encoded & fieldValueMask)
 		stamp.readings = append(stamp.readings, stampReading{member, uptime})
 		previousMember = member
 	}

@@ -21,6 +21,7 @@ type clockModel struct {
 	runIDs     [10]uint16
 	startedAt  [10]time.Duration
 	encoded    []byte
+	epoch      uint64
 }
 
 func newClockModel(seed uint64) *clockModel {
@@ -41,7 +42,7 @@ func (m *clockModel) restartMember(member int) {
 func (m *clockModel) readClocks() ClockReadings {
 	const roundDuration = 300 * time.Millisecond
 	wallTime := time.Unix(1e9, 0).Add(m.now + m.wallOffset)
-	readings := ClockReadings{Members: make([]wire.Clocks, 10), RoundDuration: roundDuration, VotedTime: wallTime, OwnTime: wallTime, VouchCount: 3}
+	readings := ClockReadings{Members: make([]wire.Clocks, 10), RoundDuration: roundDuration, VotedTime: wallTime, OwnTime: wallTime, VouchCount: 3, Epoch: m.epoch}
 	for _, member := range m.random.Perm(10)[2:] {
 		uptime := m.now - m.startedAt[member] - time.Duration(m.random.Int64N(int64(roundDuration)))
 		if member < 2 {
@@ -167,6 +168,7 @@ func TestMembershipChangeLetsNoClockExpireARequest(t *testing.T) {
 		"the writers' clocks are right":      {writerLead: time.Hour, liarCount: 2},
 		"and every member has been replaced": {writerLead: time.Hour, liarCount: 2, replacesAll: true},
 		"the writer's clock steps in unison": {},
+		"and every member is new or lies":    {liarCount: 2, replacesAll: true}, // server-clocks
 	} {
 		m := newClockModel(0)
 		readAll := func() (readings ClockReadings) {
@@ -182,6 +184,7 @@ func TestMembershipChangeLetsNoClockExpireARequest(t *testing.T) {
 		readings.OwnTime = readings.OwnTime.Add(test.writerLead)
 		table.AlignTimes(readings)
 		table.Entries = append(table.Entries, NewEntry(1, readings.VotedTime, Applied, wire.Version{}))
+		m.epoch++
 		m.runIDs = [10]uint16{2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
 		if test.replacesAll {
 			m.runIDs = [10]uint16{11, 12, 13, 14, 15, 16, 17, 18, 19, 20}
@@ -193,8 +196,9 @@ func TestMembershipChangeLetsNoClockExpireARequest(t *testing.T) {
 		if m.now += time.Minute; !hasRequest(t, table.Encode(), readAll()) {
 			t.Errorf("%s: the request has expired after a minute", name)
 		}
-		if m.now += Retention; hasRequest(t, table.Encode(), readAll()) {
-			t.Errorf("%s: the request has not expired after its retention", name)
+		table.AlignTimes(readAll())
+		if m.now += Retention + time.Minute; hasRequest(t, table.Encode(), readAll()) {
+			t.Errorf("%s: the request has not expired one retention after the next write", name)
 		}
 	}
 }
@@ -205,6 +209,7 @@ func addReleasedEntries(t *testing.T, encoded []byte, now time.Time, maxCount in
 	if err != nil {
 		t.Fatal(err)
 	}
+	table = table.addOffset()
 	table.Evicted = table.listEncodedGroups()
 	table.Stamp = Stamp{}
 	for _, id := range ids {
@@ -297,5 +302,29 @@ func TestBackupOfSlowMembersHasTheWritersTimes(t *testing.T) {
 	restored.AddUnknownRequests(AlignRequests(exported.ListRequests(), m.readClocks()), wire.Version{}, m.readClocks().VotedTime)
 	if count := restored.CountRetainedRequests(m.readClocks().VotedTime); count != 2 {
 		t.Errorf("the restored table retains %d requests, expected 2", count)
+	}
+}
+
+// server-clocks
+func TestRequestOfABackupOutlastsAStepOfAllClocks(t *testing.T) {
+	m := newClockModel(0)
+	m.addRequest(t, 1)
+	exported, _ := Decode(m.encoded)
+	m.wallOffset = time.Hour
+	readings := m.readClocks()
+	var restored Table
+	if !restored.RetainUnknownRequests(AlignRequests(exported.ListRequests(), readings), readings.VotedTime) {
+		t.Error("the backup's request has expired at once")
+	}
+}
+
+// server-clocks
+func TestForgedTimeOfASettledTableShortensNoRetention(t *testing.T) {
+	m := newClockModel(0)
+	now := m.readClocks().VotedTime
+	table := Table{Entries: []Entry{NewEntry(1, now, Unknown, wire.Version{}), NewEntry(2, now.Add(time.Hour), Unknown, wire.Version{})}}
+	table.RaiseTimesToLatest(now)
+	if m.wallOffset = time.Hour; !hasRequest(t, table.Encode(), m.readClocks()) {
+		t.Error("the request has expired at once")
 	}
 }

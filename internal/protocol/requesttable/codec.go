@@ -38,6 +38,9 @@ func (t *Table) Encode() []byte {
 	if len(t.Entries)+len(t.Evicted) == 0 && t.Horizon == (wire.Position{}) && t.LastConditional == (wire.Position{}) {
 		return nil
 	}
+	if t.Stamp.offsetSeconds != 0 && t.needsStamp() {
+		t = new(t.addOffset())
+	}
 	encoded := append(make([]byte, 0, t.estimateEncodedBytes()), formatNumber)
 	for _, position := range []wire.Position{t.Horizon, t.RefusalHorizon, t.LastConditional} {
 		encoded = binary.AppendUvarint(encoded, position.Counter)
@@ -65,7 +68,7 @@ func appendEvicted(encoded []byte, evicted EvictedRequests) []byte {
 
 // estimateEncodedBytes is at least the encoded size, unless most entries begin a chain.
 func (t *Table) estimateEncodedBytes() int {
-	const headerBytes, entryBytes = 160, 20
+	const headerBytes, entryBytes = 168, 20
 	byteCount := headerBytes + entryBytes*len(t.Entries)
 	for _, group := range t.Evicted {
 		byteCount += groupHeaderSlotCount*idBytes + len(group.ids)
@@ -142,6 +145,9 @@ func Decode(encoded []byte) (Table, error) {
 	}
 	if table.Stamp.lastEntryTag == table.computeLastEntryTag() {
 		table.Stamp.lastEntryTag = 0
+	}
+	if table.Stamp.offsetSeconds != 0 {
+		table.addToCoveredTimes(-table.Stamp.offsetSeconds)
 	}
 	return table, nil
 }

@@ -13,6 +13,52 @@ type Request struct {
 	UnixSeconds uint32
 }
 
+// markerID names the last Request of a backup's record. It has the time of the newest request that is not anchored.
+// Release 0.6.0 writes none, and restores it like any other.
+const markerID = 1
+
+// AppendMarker takes the result of t.ListRequests.
+func (t *Table) AppendMarker(requests []Request) []Request {
+	if len(requests) == 0 {
+		return nil
+	}
+	marker := Request{ID: markerID, UnixSeconds: requests[len(requests)-1].UnixSeconds - maxLeadSeconds}
+	evictedCount := len(requests) - len(t.Entries)
+	for index, request := range requests {
+		if index < evictedCount || !t.Entries[index-evictedCount].IsAnchored {
+			marker.raiseTime(request)
+		}
+	}
+	return append(requests, marker)
+}
+
+func (r *Request) raiseTime(other Request) {
+	if int32(other.UnixSeconds-r.UnixSeconds) > 0 {
+		r.UnixSeconds = other.UnixSeconds
+	}
+}
+
+// ConvertBackupRequests returns the requests to restore, without the marker. Under other secrets a copy has another ID,
+// so every unanchored request then has the outcome Unknown until those of the backup have expired.
+func ConvertBackupRequests(requests []Request, hasOtherSecrets bool) []Request {
+	if len(requests) == 0 {
+		return nil
+	}
+	last := requests[len(requests)-1]
+	wildcard := Request{ID: wildcardID, UnixSeconds: last.UnixSeconds}
+	if last.ID == markerID {
+		requests = requests[:len(requests)-1]
+	} else {
+		for _, request := range requests {
+			wildcard.raiseTime(request)
+		}
+	}
+	if hasOtherSecrets {
+		return append(slices.Clip(requests), wildcard)
+	}
+	return requests
+}
+
 // ListRequests returns the evicted requests, and then the request of each entry, in order. Their times need no stamp.
 func (t *Table) ListRequests() (requests []Request) {
 	unstamped := *t

@@ -21,7 +21,8 @@ const (
 	smallMessageBytes = 5 << 10
 	largeLossInterval = time.Second
 	// A hot record's table has about 15 fragments, so at 3% loss a third of its messages lose one. A repetition fills that
-	// gap sooner than TCP does, while all writers wait. So only the loss of minTableTransmissionCount transmissions counts.
+	// gap sooner than TCP does, while all writers wait. So only the loss of minTableTransmissionCount transmissions counts,
+	// unless the operation is stalled: behind a short queue, each repetition overflows it again.
 	minTableTransmissionCount = 6
 	// Small messages that are lost for more than b servers within smallLossInterval show congestion instead of a short
 	// queue. The limit then lasts only for congestedLimitTime, so that its handshakes do not outlast their cause.
@@ -149,7 +150,7 @@ func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLi
 		m.recordSmallLossLocked(now)
 		return false
 	}
-	if m.hasTable && m.transmissionCount < minTableTransmissionCount {
+	if m.hasTable && !isStalled && m.transmissionCount < minTableTransmissionCount {
 		return false
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {

@@ -1,0 +1,51 @@
+package requesttable
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// isRefusedAfterMove restores requests under other secrets, and reports whether any new ID then has an outcome.
+func isRefusedAfterMove(requests []Request, now time.Time) bool {
+	var restored Table
+	restored.AddUnknownRequests(AlignRequests(ConvertBackupRequests(requests, true), ClockReadings{VotedTime: now, OwnTime: now}), wire.Version{}, now)
+	_, isFound := restored.Evicted.FindOutcome(999, now)
+	return isFound
+}
+
+// 0.6 listed-3
+func TestMoveRefusesRequestsOnlyWhileACopyCanArrive(t *testing.T) {
+	anchored := NewEntry(3, startTime.Add(Retention), Applied, wire.Version{})
+	anchored.IsAnchored = true
+	mixed := Table{Entries: []Entry{NewEntry(2, startTime, Applied, wire.Version{}), anchored}}
+	onlyAnchored := Table{Entries: []Entry{anchored}}
+	for name, test := range map[string]struct {
+		requests  []Request
+		elapsed   time.Duration
+		isRefused bool
+	}{
+		"recent":                    {mixed.AppendMarker(mixed.ListRequests()), Retention, true},
+		"expired":                   {mixed.AppendMarker(mixed.ListRequests()), Retention + time.Minute, false},
+		"only anchored":             {onlyAnchored.AppendMarker(onlyAnchored.ListRequests()), Retention, false},
+		"recent, without a marker":  {mixed.ListRequests(), Retention + time.Minute, true},
+		"expired, without a marker": {mixed.ListRequests(), 2*Retention + time.Minute, false},
+		"none":                      {nil, 0, false},
+	} {
+		if isRefused := isRefusedAfterMove(test.requests, startTime.Add(test.elapsed)); isRefused != test.isRefused {
+			t.Errorf("%s: isRefused is %t, expected %t", name, isRefused, test.isRefused)
+		}
+	}
+}
+
+func TestMoveToAClusterWithFastClocksRefusesACopy(t *testing.T) {
+	knownbug.ExpectFailure(t, "listed-3", "a copy would apply again", func(t *testing.T) {
+		table := Table{Entries: []Entry{NewEntry(2, startTime, Applied, wire.Version{})}}
+		const lead = Retention + time.Minute
+		if !isRefusedAfterMove(table.AppendMarker(table.ListRequests()), startTime.Add(lead)) {
+			t.Errorf("a copy would apply again if the new servers and the restoring host are %v ahead", lead)
+		}
+	})
+}
