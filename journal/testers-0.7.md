@@ -57,8 +57,7 @@ The earlier copies were not run again at that commit.
 
 - **Revocation and membership:** wiped servers may satisfy an archive's request for the list. A liar that has just joined may block `cluster apply`.
   `reconcile` may not end a fork during a replacement of stopped servers. With five stopped and two restarted members only `recover` sets the floors, which the runbook does not say. `cluster apply` and `quarantine` may count empty directories.
-- **Writes:** a correct member with a very long pending list may be asked without end. Four editors 600 ms away raised the near ones' median from 0.44 to 4 s since 6a615427, in one load.
-  The fix for lossy editors ran only in the simulator for calls with request IDs. `TestContendingEditsBesideFaultsBlockNoReads` misses its limit with 2 of 9 other seeds.
+- **Writes:** the fix for lossy editors ran only in the simulator for calls with request IDs.
 - **Disks:** `settle` shows no trace of a missed write.
 - **History:** a flipped bit in the last record of a compacted `MANIFEST`.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.

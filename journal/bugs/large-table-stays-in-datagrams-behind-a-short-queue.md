@@ -6,7 +6,7 @@
   With cde44df9 each took about 3 s. With 2,500 IDs, at 4 Mbit/s, or with a queue of 300 KB, none failed.
 - **Cause:** `recordLossLocked` ignores the loss of a message with a table until its sixth transmission (`minTableTransmissionCount`). Each repetition overflows the queue again, so the client stays in datagrams.
   A build with that constant at 0 had no failure.
-- **Fix:** The loss counts at once if the operation is stalled, which it is after 250 ms.
-- **Test:** `TestWriteWithALargeTableLeavesDatagramsBehindAShortQueue` in internal/harness/simulation. Its nine writes took 4.9 to 7.5 s before, and 0.6 to 2.4 s after.
-- **Cost:** A lossy editor whose round stalls can move to TLS sooner.
-- **Failed attempt:** Without any exemption for tables the writes are as fast, but `TestNoEditWithARequestIDStarvesBesidePacketLossAndLiars` has timeouts again.
+- **Fix:** The loss counts at once if over a third of the reply's fragments are missing.
+- **Test:** `TestWriteWithALargeTableLeavesDatagramsBehindAShortQueue` in internal/harness/simulation. Its nine writes took 4.9 to 7.5 s before, and 0.6 to 2.5 s after.
+- **Cost:** None in four seeds of the load of `TestNoEditWithARequestIDStarvesBesidePacketLossAndLiars`: the slowest call took 4.6 s before and 4.5 s after.
+- **Failed attempts:** Without any exemption for tables, that test has timeouts again. Counting the loss once the operation is stalled raised the slowest of those calls to 8.8 s, and 2 of 11 real writes still failed.

@@ -8,5 +8,6 @@
   Between two retries, a Prepare sends at most 128 rounds to b or fewer members, and a catch-up collects at most 1,024 pages of one member.
 - **Test:** `TestEndlessPagesDoNotProlongAPrepare` and `TestEndlessPagesDoNotProlongACollection` in internal/protocol/register. The liars of every 16th simulator seed page without end.
 - **Other waits:** By the code, the others are bounded or need b+1 members: those for a small or large value, for a turn in the queue, for an invitation, for slow members and for a base's confirmation.
+- **Correct members:** The limit of 128 rounds does not starve a write beside lists of 2,000 versions (`TestWriteFinishesBesideLongPendingListsOfCorrectMembers` in internal/harness/simulation). A retry renews the limit, and the next page begins at the bound.
 - **Cost:** A read that pages through the lists of at most b members now also retries meanwhile. Under the attack, the first attempt lasts two retries.
 - **Failed attempts:** The rule for retries alone bounded the time, but not the requests. At a round trip of 1 µs, seeds 700002647, 700018807, 700019815 and 700021015 exceeded the simulator's limit of events.

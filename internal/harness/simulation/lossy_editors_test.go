@@ -100,3 +100,16 @@ func TestNoUpdateTimesOutBesideFarMembers(t *testing.T) {
 		})
 	}
 }
+
+// far-editors: two of four hosts have met the members at a far shorter round trip.
+func TestNoUpdateTimesOutAfterItsHostHasBecomeFar(t *testing.T) {
+	t.Parallel()
+	s := newWideAreaScript(t, 0, groupTopology)
+	hosts := s.startEditorHosts(4)
+	for _, w := range hosts[2:] {
+		for _, server := range s.servers {
+			w.roundTrips = append(w.roundTrips, server.endpoint.roundTrip+600*time.Millisecond)
+		}
+	}
+	checkAtMost(t, "the longest Update in seconds", slices.Max(s.runEditors(hosts, len(hosts), newUpdateEdit)), 8)
+}

@@ -84,11 +84,12 @@ func (c *call) recordFailure(reported register.Contention) {
 	c.contention.vouched = wire.SelectHigherBallot(c.contention.vouched, reported.Vouched)
 	c.contention.recordBallot(reported.Highest)
 	c.contention.failureCount++
-	c.contention.roundTime = reported.RoundTime
 	c.contention.lossPercent = reported.LossPercent
 	c.contention.attemptDuration = c.env.Now().Sub(c.contention.attemptStartedAt)
 	// The limit removes a past delay, which the mean may still include.
 	c.ticket.quorumRoundTrip = min(reported.QuorumRoundTrip, c.contention.attemptDuration)
+	// RoundTime follows only the lookups, which a client that only edits never sends. A poll must outlast its replies.
+	c.contention.roundTime = max(reported.RoundTime, c.ticket.quorumRoundTrip*5/4)
 	c.ticket.endRenewals()
 	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
 	c.rankByAttempt()

@@ -22,7 +22,7 @@ const (
 	largeLossInterval = time.Second
 	// A hot record's table has about 15 fragments, so at 3% loss a third of its messages lose one. A repetition fills that
 	// gap sooner than TCP does, while all writers wait. So only the loss of minTableTransmissionCount transmissions counts,
-	// unless the operation is stalled: behind a short queue, each repetition overflows it again.
+	// unless a third of a reply is missing: behind a short queue, each repetition overflows it again.
 	minTableTransmissionCount = 6
 	// Small messages that are lost for more than b servers within smallLossInterval show congestion instead of a short
 	// queue. The limit then lasts only for congestedLimitTime, so that its handshakes do not outlast their cause.
@@ -150,7 +150,7 @@ func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLi
 		m.recordSmallLossLocked(now)
 		return false
 	}
-	if m.hasTable && !isStalled && m.transmissionCount < minTableTransmissionCount {
+	if m.hasTable && !m.hasLostReplyBurst() && m.transmissionCount < minTableTransmissionCount {
 		return false
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {
@@ -158,6 +158,11 @@ func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLi
 	}
 	r.lastLargeLossAt = now
 	return m.getSize() > c.getSizeLimit(now)
+}
+
+// hasLostReplyBurst reports whether over a third of the reply's fragments are missing, which random loss rarely causes.
+func (m *message) hasLostReplyBurst() bool {
+	return 3*m.receivedCount < 2*(m.replyFragmentBytes/datagram.MaxBytes)
 }
 
 // startLimitLocked leaves a limit in force alone, because one discovery has several losses.
