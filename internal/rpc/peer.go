@@ -107,7 +107,9 @@ func (p *Peer) SendValue(
 	if request.GetPayloadBytes() > MaxSmallBytes {
 		largeBytes = request.GetPayloadBytes()
 	} else if request.Control != nil && len(request.Control.SignedRevocations) > MaxSmallBytes {
+		// Its link is shared and reports no progress, and a connection may be silent for half of the timeout.
 		largeBytes = len(request.Control.SignedRevocations)
+		timeout += GetTransferTime(2 * concurrentValueCount * largeBytes)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

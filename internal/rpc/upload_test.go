@@ -74,3 +74,14 @@ func TestLargeRevocationListExtendsTheTimeoutsOfItsUpload(t *testing.T) {
 		t.Errorf("abortCount is %d after 20 s, expected 0", f.abortCount)
 	}
 }
+
+// keys16-1
+func TestUploadOfARevocationListMayShareTheLink(t *testing.T) {
+	const exclusiveTime = 20 * time.Second
+	f := newFixture(t)
+	f.sendRequest(wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: make([]byte, 20*minBytesPerSecond)}}, 10*time.Second)
+	f.advanceClock(concurrentValueCount * exclusiveTime)
+	if f.expectEvents(); f.abortCount != 0 {
+		t.Errorf("abortCount is %d, expected 0", f.abortCount)
+	}
+}

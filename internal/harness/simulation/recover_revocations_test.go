@@ -15,7 +15,6 @@ import (
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -192,7 +191,5 @@ func TestRecoverUploadsListsOverASlowLink(t *testing.T) {
 		s.require(err == nil, "recover returned %v, expected it to activate every server", err)
 	}
 	t.Run("small list", func(t *testing.T) { checkRecovery(t, 100) })
-	t.Run("large list", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "keys16-1", "recover returned .*(no write quorum|were not activated)", func(t *testing.T) { checkRecovery(t, 3000) })
-	})
+	t.Run("large list", func(t *testing.T) { checkRecovery(t, 3000) }) // keys16-1
 }

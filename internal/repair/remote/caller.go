@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -23,6 +24,8 @@ const (
 	// A silent server gets few requests, so its timeouts neither delay nor enlarge the agent.
 	maxOutstandingCount       = 2048
 	maxSilentOutstandingCount = 4
+	// maxSmallListBytes bounds a revocation list whose transfer fits into CallTimeout.
+	maxSmallListBytes = 16 << 10
 
 	// The delay doubles with each retry. See shouldRetry.
 	maxOverloadRetryCount = 2
@@ -31,11 +34,15 @@ const (
 
 // GetTransferTimeout returns the timeout of a request or a read that transfers valueBytes, beside others of that size.
 func GetTransferTimeout(valueBytes int) time.Duration {
-	const concurrentCopyCount = 4
 	if valueBytes <= wire.MaxSmallValueBytes {
 		return ValueTimeout
 	}
-	return ValueTimeout + concurrentCopyCount*time.Duration(valueBytes)*wire.SlowestTimePerByte
+	return ValueTimeout + getSharedTransferTime(valueBytes)
+}
+
+func getSharedTransferTime(byteCount int) time.Duration {
+	const concurrentCopyCount = 4
+	return concurrentCopyCount * time.Duration(byteCount) * wire.SlowestTimePerByte
 }
 
 var (
@@ -86,15 +93,19 @@ type peer struct {
 
 // getTimeout allows for the value or the revocation list that request or its reply carries.
 // The size of an announced list is unknown. A real connection that stops delivering it fails sooner.
-func (p *peer) getTimeout(request *wire.Request) time.Duration {
+// Without an announcement the host's own list stands for a later one, because no liar can enlarge it.
+func (c *Caller) getTimeout(p *peer, request *wire.Request) time.Duration {
+	getOwnListBytes := func() int { return len(c.env.Store().Revocations().Signed()) }
 	switch {
 	case request.Kind.IsUpload() || request.ValueChoice != wire.ValueNone || request.Batch != nil:
 		return GetTransferTimeout(request.GetPayloadBytes())
 	case request.Kind != wire.KindExchange:
 	case p.announcedVersion > request.Control.RevocationVersion:
 		return GetTransferTimeout(revocation.MaxListBytes)
-	case len(request.Control.SignedRevocations) > wire.MaxSmallValueBytes:
-		return GetTransferTimeout(len(request.Control.SignedRevocations))
+	case len(request.Control.SignedRevocations) > maxSmallListBytes:
+		return ValueTimeout + getSharedTransferTime(len(request.Control.SignedRevocations))
+	case request.Control.RevocationVersion != math.MaxUint64 && getOwnListBytes() > maxSmallListBytes:
+		return CallTimeout + getSharedTransferTime(getOwnListBytes())
 	}
 	return CallTimeout
 }
@@ -170,7 +181,7 @@ func (c *Caller) sendAttempt(server cluster.Server, request *wire.Request, retry
 		peer.isWaiting, peer.waitingSince = true, now
 	}
 	peer.outstandingCount++
-	c.env.Send(server, request, peer.getTimeout(request), func(reply *wire.Reply, err error) {
+	c.env.Send(server, request, c.getTimeout(peer, request), func(reply *wire.Reply, err error) {
 		peer.outstandingCount--
 		if err == nil {
 			peer.isWaiting, peer.waitingSince = peer.outstandingCount > 0, c.env.Now()

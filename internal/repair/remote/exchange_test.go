@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -20,6 +22,8 @@ type mockEnvironment struct {
 	Environment
 	store      *cluster.Store
 	serverList *revocation.List
+	// timePerByte is that of the server's link to this host.
+	timePerByte time.Duration
 }
 
 type mockSignal struct{ task.Signal }
@@ -31,7 +35,7 @@ func (*mockEnvironment) Now() time.Duration      { return 0 }
 func (*mockEnvironment) Err() error              { return nil }
 func (*mockEnvironment) NewSignal() task.Signal  { return mockSignal{} }
 
-func (e *mockEnvironment) Send(_ cluster.Server, request *wire.Request, _ time.Duration, done func(*wire.Reply, error)) {
+func (e *mockEnvironment) Send(_ cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	control := &wire.ControlReply{}
 	if request.Kind == wire.KindExchange {
 		if update, err := revocation.ParseList(request.Control.SignedRevocations, e.store.PublicKey()); err == nil {
@@ -40,6 +44,10 @@ func (e *mockEnvironment) Send(_ cluster.Server, request *wire.Request, _ time.D
 		if e.serverList.GetVersion() > request.Control.RevocationVersion {
 			control.SignedRevocations = e.serverList.Signed()
 		}
+	}
+	if timeout < time.Duration(len(control.SignedRevocations))*e.timePerByte {
+		done(nil, context.DeadlineExceeded)
+		return
 	}
 	control.RevocationVersion, control.Server.RecoveringCount = e.serverList.GetVersion(), 1
 	done(&wire.Reply{Kind: request.Kind, Map: request.Map, State: wire.StateRecovering, Control: control}, nil)
@@ -70,7 +78,7 @@ func checkPoll(t *testing.T, agentList, serverList *revocation.List, expectedMis
 	if err != nil {
 		t.Fatal(err)
 	}
-	env := &mockEnvironment{store: cluster.NewMemoryStore(clusterMap), serverList: serverList}
+	env := &mockEnvironment{store: cluster.NewMemoryStore(clusterMap), serverList: serverList, timePerByte: 4 * wire.SlowestTimePerByte}
 	if _, err := env.store.InstallRevocations(agentList.Signed()); err != nil {
 		t.Fatal(err)
 	}
@@ -88,4 +96,15 @@ func TestPollRefusesARecoveringServerThatLacksARevocation(t *testing.T) {
 	}
 	checkPoll(t, signList(t, 1, 0, 1), nil, 0)
 	checkPoll(t, signList(t, 1, 0, 1).Merge(signList(t, 2, 0, 2)), signList(t, 3, 0, 1, 2), 0)
+}
+
+// keys16-1
+func TestPollDownloadsALargeListOverASlowLink(t *testing.T) {
+	checkPoll(t, signList(t, 1, 12000, 1), signList(t, 2, 12000, 1, 2), 0)
+}
+
+func TestHostWithASmallListDownloadsALargeOneOverASlowLink(t *testing.T) {
+	knownbug.ExpectFailure(t, "keys8-2", "deadline exceeded", func(t *testing.T) {
+		checkPoll(t, signList(t, 1, 0, 1), signList(t, 2, 12000, 1, 2), 0)
+	})
 }
