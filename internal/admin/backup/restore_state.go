@@ -44,7 +44,7 @@ func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *state
 		source:  source,
 		options: options,
 
-		hasOtherSecrets: source.keyring.GetRecordID(keylessDeletionsKey) != c.Keyring.GetRecordID(keylessDeletionsKey),
+		hasOtherSecrets: c.Keyring != nil && source.keyring.GetRecordID(keylessDeletionsKey) != c.Keyring.GetRecordID(keylessDeletionsKey),
 	}
 }
 
