@@ -1,13 +1,16 @@
 package fhirimport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/records"
@@ -85,6 +88,29 @@ func (r *importRun) findListsBySource(ctx context.Context, chartID string) (map[
 		return nil
 	})
 	return listKeys, err
+}
+
+// findUnprovenEntries sets request.HasUnprovenEntries. A restore returns the bindings of a chart whose Patient it skips,
+// and those are no evidence for the entries of a list that it has marked, or of a source that is not bound to target.
+func (s *bindingStage) findUnprovenEntries(ctx context.Context, target identity.Chart, request *chartRequest) error {
+	if !request.IsPatientLost {
+		return nil
+	}
+	isUnbound := func(entry *fhir.Entry) bool {
+		isBound := func(member identity.Member) bool { return !member.IsFormer && member.Source == entry.GetSourceName() }
+		return entry.HasSource() && !slices.ContainsFunc(target.Members, isBound)
+	}
+	var isFound atomic.Bool
+	err := s.visitChartLists(ctx, []string{request.ChartID}, func(_ context.Context, _ string, list records.Record) error {
+		entries := cmp.Or(fhir.ParseBundle(list.Value), fhir.NewBundle()).Entries
+		isMarked := provenance.Decode(list.Plaintext).IsIncomplete(provenance.RestoreOwner)
+		if (isMarked && len(entries) > 0) || slices.ContainsFunc(entries, isUnbound) {
+			isFound.Store(true)
+		}
+		return nil
+	})
+	request.HasUnprovenEntries = isFound.Load()
+	return err
 }
 
 // checkApplicant applies checkAdmission to a request for operationDecide that target would otherwise accept.

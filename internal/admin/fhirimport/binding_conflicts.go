@@ -26,7 +26,7 @@ var objectionDetails = map[identity.Objection]string{
 	identity.OtherPerson:   "the chart has or had a person with another name or birth date",
 	identity.OtherPatient:  "another patient of this source is bound to the chart, or still has entries in it",
 	identity.ChangedPerson: "the source has exported another name or birth date for this patient",
-	identity.MixedChart:    "the patient is bound to the chart, which also has a person with another name or birth date",
+	identity.MixedChart:    "the patient is bound to the chart, which may also have another person",
 	identity.Inconsistent:  "the ledger has an unresolved dispute about this patient, or has the patient in several charts",
 	identity.Erased:        "the patient was erased with another chart; a confirmation imports the patient again",
 }

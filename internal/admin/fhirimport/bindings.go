@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/erasurelist"
 )
 
@@ -288,6 +289,9 @@ func (s *bindingStage) queueRequests(
 		HasEntries:    current.hasEntries(next.ChartID),
 		RevertsPerson: s.source.IsUndo && current.stored.Person != nil && !reflect.DeepEqual(current.stored.Person, next.Person),
 	}
+	if !next.PredatesPerson(s.coverage.Position(), current.claim.Persons) {
+		request.Descriptions = current.claim.Persons
+	}
 	if !base.IsIdentical(current.stored) {
 		request.Verdict.Base = &base
 	}
@@ -304,6 +308,7 @@ func (s *bindingStage) queueRequests(
 	}
 	if record.wasWritten {
 		request.Record = identity.ParsePatientRecord(record.value)
+		request.IsPatientLost = record.isIncomplete && !chart.HasEntries(record.value)
 	}
 	if s.isRoutine(current, next) && !request.Record.HasContradictingClientEntry(next.Person) {
 		return nil

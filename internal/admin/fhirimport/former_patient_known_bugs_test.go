@@ -2,7 +2,6 @@ package fhirimport
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,24 +10,6 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/records"
 )
-
-func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "erasure-model-3", "expected one person", func(t *testing.T) {
-		r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
-		saved := r.beginBackup().Finish()
-		requireNoError(t, r.unbindUnderLock())
-		_, err := r.importUnderLock(r.parseImport("south", strings.Fields("map=9:0 9=C 9:egg complete confirm=dry-run")))
-		requireNoError(t, err)
-		r.losePersonRecords()
-		r.restoreUnlessOtherPerson(saved)
-		r.dropAbsentShards()
-		r.importChartOfA()
-		if codes := r.ListCodes(formatKey(0)); hasAny(codes, "latex") && hasAny(codes, "egg") {
-			t.Errorf("the list has %q, expected one person", codes)
-		}
-	})
-}
 
 // erasure-model-2: the exporting host's clock is ahead of the importing host's by skew.
 func checkOverwriteAfterADeletion(t *testing.T, skew time.Duration) {

@@ -259,3 +259,34 @@ func TestCopyOfAMedicationGetsNoIngredientThatArrivesLater(t *testing.T) {
 	c.checkError(c.newImport("north", formatMedication("m", "10mg")), nil)
 	c.checkOrders(true, "4 of compound of unknown")
 }
+
+// s2import-13
+func TestOrderOfAnEarlierReleaseFollowsNoReturnedMedication(t *testing.T) {
+	for expected, importChange := range map[string]func(*testCluster){
+		"5 of 1mg": func(c *testCluster) { // the deletion follows the upgrade
+			c.dropFirstVersionedRun()
+			c.checkError(c.newMedicationDeletion(), nil)
+		},
+		"5 of unknown": func(c *testCluster) {
+			c.checkConflicts(c.newMedicationDeletion(), missingMedication)
+			c.dropFirstVersionedRun()
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			c := newClusterWithOrder(t, "5", "1mg")
+			importChange(c)
+			c.checkConflicts(c.newImport("north", formatMedication("m", "10mg")), bothChanged)
+			c.checkOrders(true, expected)
+			c.resolveAll(merge.KeepStored)
+			c.checkOrders(false, expected)
+		})
+	}
+}
+
+// s2import-13
+func TestOrderThatRegainsItsVersionFollowsNoUnversionedMedication(t *testing.T) {
+	c := newClusterWithOrder(t, "5", "1mg")
+	c.dropFirstVersionedRun()
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatDosedRequest("r", "5", "m/_history/1")), bothChanged)
+	c.checkOrders(true, "5 of 1mg")
+}

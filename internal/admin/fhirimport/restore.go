@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/commandlock"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/erasurelist"
@@ -81,6 +82,7 @@ func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.
 
 		savedReassignments: map[string]int64{},
 		erasedRows:         map[string][]erasedRows{},
+		erasedPersons:      map[erasurelist.SourcePatient]identity.Person{},
 		savedMembers:       map[string][]savedMember{},
 		savedListTypes:     map[chartMember]envelope.ListTypes{},
 	}
@@ -109,8 +111,9 @@ type ledgerGuard struct {
 	contradictedCharts sync.Map         // has those of foreignCharts that provably have another person
 	savedReassignments map[string]int64 // the backup's identity.Chart.ReassignedAt by chart ID, unless it is 0
 
-	erasedRows   map[string][]erasedRows // by the key of a list of the backup; see addErasedLists
-	filteredKeys sync.Map                // has the keys for which RemoveErasedEntries has removed those
+	erasedRows    map[string][]erasedRows                       // by the key of a list of the backup; see addErasedLists
+	erasedPersons map[erasurelist.SourcePatient]identity.Person // in the backup's bindings
+	filteredKeys  sync.Map                                      // has the keys for which RemoveErasedEntries has removed those
 
 	savedListTypes map[chartMember]envelope.ListTypes // of the backup's lists with a row of that patient; empty without Overwrite
 

@@ -3,11 +3,13 @@ package fhirimport
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -16,14 +18,21 @@ import (
 
 // erasedRows are the rows of one source's ledger of a list that may be about erased patients, without Medications.
 type erasedRows struct {
-	source string
-	rows   map[fhir.Name]merge.Row
+	source   string
+	rows     map[fhir.Name]merge.Row
+	patients []fhir.SourcePatient // the erased ones
+	persons  []identity.Person    // see listErasedPersons
 }
 
 // addErasedLists notes the lists of a ledger shard of the backup that have entries of s.ErasedPatients.
 func (s *ledgerGuard) addErasedLists(saved bulk.Record) {
 	source, _ := bulk.ParseStateKey(saved.Key)
 	shard, _, _ := bulk.DecodeState[ledgerShard](saved.Plaintext) // a damaged shard names nobody
+	for patient, binding := range shard.Bindings {
+		if id := newSourcePatient(source, patient); s.ErasedPatients[id] && binding.Person != nil && binding.Rival == nil {
+			s.erasedPersons[id] = *binding.Person
+		}
+	}
 	for key, ledger := range shard.Ledgers {
 		patients := map[fhir.SourcePatient]bool{}
 		for _, row := range ledger.ListPatientRows(key, false) {
@@ -34,7 +43,7 @@ func (s *ledgerGuard) addErasedLists(saved bulk.Record) {
 		if len(patients) == 0 {
 			continue
 		}
-		erased := erasedRows{source: source, rows: map[fhir.Name]merge.Row{}}
+		erased := erasedRows{source: source, rows: map[fhir.Name]merge.Row{}, patients: slices.Collect(maps.Keys(patients))}
 		for patient := range patients {
 			for name, row := range ledger.Rows {
 				if !name.IsMedication() && row.MayBelongTo(patient, key) {
@@ -54,6 +63,7 @@ func (s *ledgerGuard) RemoveErasedEntries(list envelope.Plaintext) (_ envelope.P
 	bundle := cmp.Or(fhir.ParseBundle(list.Value), fhir.NewBundle())
 	for _, erased := range s.erasedRows[list.Key] {
 		var ok bool
+		erased.persons = s.listErasedPersons(erased)
 		if bundle.Entries, ok = erased.removeEntries(bundle.Entries); !ok || len(bundle.Entries) == 0 {
 			return list, false
 		}
@@ -67,6 +77,21 @@ func (s *ledgerGuard) RemoveErasedEntries(list envelope.Plaintext) (_ envelope.P
 	list.Value = bundle.Encode()
 	marks.SetIncomplete(provenance.RestoreOwner, true)
 	return marks.AttachTo(list), true
+}
+
+// listErasedPersons returns the person of each of erased.patients. That is zero if the backup has no undisputed one.
+func (s *ledgerGuard) listErasedPersons(erased erasedRows) (persons []identity.Person) {
+	for _, patient := range erased.patients {
+		persons = append(persons, s.erasedPersons[newSourcePatient(erased.source, patient)])
+	}
+	return persons
+}
+
+// mayBeErasedPatient reports whether entry, a Patient, has no source and may describe one of e.persons.
+func (e erasedRows) mayBeErasedPatient(entry *fhir.Entry) bool {
+	person := identity.ParsePerson(entry.GetResource())
+	mayBeSame := func(other identity.Person) bool { return !person.IsProvablyOther(other) }
+	return !entry.HasSource() && (len(e.persons) == 0 || slices.ContainsFunc(e.persons, mayBeSame))
 }
 
 // returnsErasedEntries reports whether the backup's list with key has entries that RemoveErasedEntries has not removed.
@@ -88,8 +113,7 @@ func (e erasedRows) removeEntries(entries []*fhir.Entry) (_ []*fhir.Entry, ok bo
 			description := entry.GetDescription()
 			return !entry.HasSource() && (!isMarked && description.Name == name || description.Digest.HasSameContent(row.GetBase()))
 		})
-		isUnmarked := func(entry *fhir.Entry) bool { return !entry.HasSource() }
-		if !isMarked && name.GetType() == "Patient" && slices.ContainsFunc(entries, isUnmarked) {
+		if !isMarked && name.GetType() == "Patient" && slices.ContainsFunc(entries, e.mayBeErasedPatient) {
 			return nil, false // The patient map may have replaced the id.
 		}
 	}

@@ -98,3 +98,68 @@ func TestLowerVersionIDIsAConflictIfNoEntryHasTheHigherOne(t *testing.T) {
 		})
 	}
 }
+
+// s2import-10
+func TestHighestVersionIDIsRememberedUntilAHigherOne(t *testing.T) {
+	t.Parallel()
+	importDeletion := func(c *testCluster) {
+		deletion := c.newImport("north")
+		c.addDeletions(&deletion, "a")
+		c.checkConflicts(deletion)
+	}
+	for name, test := range map[string]struct {
+		replaceVersion func(*testCluster)
+		olderMeta      string
+	}{
+		"deletion":            {importDeletion, `"versionId":"2"`},
+		"the deleted version": {importDeletion, `"versionId":"3"`},
+		"deletion by release 0.6.0": {func(c *testCluster) {
+			importDeletion(c)
+			c.updateRows(formatKey(0), func(row *merge.Row) { row.State.VersionNumber = 0 })
+		}, `"versionId":"2"`},
+		"omission": {func(c *testCluster) {
+			c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")).markComplete())
+		}, `"versionId":"2","lastUpdated":"2020-01-01T00:00:00Z"`},
+		"version without an ID": {func(c *testCluster) {
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "resolved")))
+		}, `"versionId":"2"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("north", formatAllergyVersion("stopped", `"versionId":"3"`)))
+			test.replaceVersion(c)
+			c.checkConflicts(c.newImport("north", formatAllergyVersion("active", test.olderMeta)), unordered)
+			c.resolveAll(merge.TakeSource)
+			c.CheckLists("active")
+			c.checkConflicts(c.newImport("north", formatAllergyVersion("resolved", `"versionId":"4"`)))
+			importDeletion(c)
+			c.checkConflicts(c.newImport("north", formatAllergyVersion("returned", `"versionId":"6"`)))
+			c.CheckLists("returned")
+		})
+	}
+}
+
+// s2import-10
+func TestLowerVersionIDReturnsNoDeletedMedication(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("5mg", "2"), formatDosedRequest("r", "1", "m")))
+	c.checkConflicts(c.newMedicationDeletion(), missingMedication)
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("1mg", "1")), missingMedication, unordered)
+	c.checkConflicts(c.newImport("north", formatMedicationVersion("10mg", "4")))
+	c.checkOrders(false, "1 of 10mg")
+}
+
+// s2chart-6
+func TestVersionIDReturnsNoEntryThatAnEarlierReleaseHasExcluded(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatOrderVersion("active", "1", "0")))
+	c.checkConflicts(c.newImport("north", formatOrderVersion("stopped", "3", "0")).excludeStoppedOrders())
+	c.updateRows(requestKey, func(row *merge.Row) {
+		row.State.VersionNumber = 0 // Release 0.6.0 stores none.
+	})
+	c.checkConflicts(c.newImport("north", formatOrderVersion("stopped", "3", "0")).excludeStoppedOrders())
+	c.updateRows(requestKey, func(row *merge.Row) { row.State.VersionNumber = 0 })
+	c.checkConflicts(c.newImport("north", formatOrderVersion("active", "2", "0")).excludeStoppedOrders(), unordered)
+	c.checkRequests(0, "")
+	c.checkMark(requestKey, true)
+}

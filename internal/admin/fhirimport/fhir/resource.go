@@ -102,7 +102,7 @@ type Resource struct {
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
 	ModifiedAt  int64    // of its file; see Export
 	Position    Position
-	// VersionNumber is the result of ParseVersionNumber, or 0 for a Medication.
+	// VersionNumber is the result of ParseVersionNumber.
 	VersionNumber uint64
 	IsExcluded    bool // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
 	// IsIncomplete means that the resource lacks content or a resolvable patient, so no list may take this version.
@@ -182,9 +182,7 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 	}
 	resource.IsIncomplete = resource.IsIncomplete || (mayBeListed && hasUnresolvedPatient(resourceType, members))
 	resource.MayHaveOtherPatients = hasUntypedParticipant(resourceType, members)
-	if !resource.Name.IsMedication() {
-		resource.VersionNumber = ParseVersionNumber(rawjson.SplitObject(members.GetValue("meta")).GetString("versionId"))
-	}
+	resource.VersionNumber = ParseVersionNumber(rawjson.SplitObject(members.GetValue("meta")).GetString("versionId"))
 	resource.inputHash = binary.BigEndian.Uint64(digest.Content[:])
 	if err := checkCompleteness(resourceType, members, mayBeListed); err != nil {
 		return Resource{}, err

@@ -239,6 +239,11 @@ func (p Person) IsUnrelated(other Person) bool {
 	return p.Contradicts(other) && !p.sharesBirthDate(other) && !p.sharesName(other)
 }
 
+// IsProvablyOther is IsUnrelated for two persons that both have a name and a birth date.
+func (p Person) IsProvablyOther(other Person) bool {
+	return p.IsUnrelated(other) && areDisjoint(p.NameHashes, other.NameHashes) && p.BirthDateHash != 0 && other.BirthDateHash != 0
+}
+
 // addEvidence returns p with the names and the birth date of other, which must not contradict it.
 func (p Person) addEvidence(other Person) Person {
 	hasFullName := func(person Person) bool { return len(person.NameHashes) > 0 && !person.HasOnlyFamilyNames }

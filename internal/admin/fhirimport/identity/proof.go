@@ -99,16 +99,61 @@ func (p Person) differsInDetails(other Person) bool {
 	return differsIn(genderTraits) || differsIn(birthTraits) || hasOtherIdentifiers
 }
 
-// hasOtherDetails reports whether person, the applicant's, differsInDetails from a bound member, or from all entries of
-// one source in the chart's Patient record. Only that record has a source's current details: a member keeps those that
-// its source has corrected, and has none if release 0.6.0 stored it.
-func (c *Chart) hasOtherDetails(request Request, person Person) bool {
+// mayDifferInDetails is differsInDetails for persons that may combine several descriptions, of which any may be the
+// current one. An identifier then proves nothing if only one side has another of its system.
+func (p Person) mayDifferInDetails(other Person) bool {
+	mayDifferIn := func(mask uint8) bool {
+		return p.Traits&mask != 0 && other.Traits&mask != 0 && (p.Traits|other.Traits)&mask == mask
+	}
+	hasEqualSystem := slices.ContainsFunc(p.IdentifierHashes, func(hash uint64) bool {
+		return slices.Equal(p.listSystemIdentifiers(hash), other.listSystemIdentifiers(hash))
+	})
+	return mayDifferIn(genderTraits) || mayDifferIn(birthTraits) || (p.sharesIdentifierBits(other, identifierValueBits) && !hasEqualSystem)
+}
+
+// listSystemIdentifiers returns those of IdentifierHashes that have the system of hash.
+func (p Person) listSystemIdentifiers(hash uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(p.IdentifierHashes), func(own uint64) bool {
+		return own>>identifierValueBits != hash>>identifierValueBits
+	})
+}
+
+// differsFrom compares the details of the patient of r with other, which isCurrent unless it may include withdrawn ones.
+func (r Request) differsFrom(other Person, isCurrent bool) bool {
+	descriptions := r.Descriptions
+	if len(descriptions) == 0 {
+		descriptions, isCurrent = []Person{*cmp.Or(r.Person, &Person{})}, false
+	}
+	if isCurrent {
+		return slices.ContainsFunc(descriptions, other.differsInDetails)
+	}
+	return slices.ContainsFunc(descriptions, other.mayDifferInDetails)
+}
+
+// hasOtherDetails is the one comparison of details, for each patient that no check has compared with the chart's person.
+// It reports whether the patient differs from any description of that person, whichever others agree: a client's entry
+// of the Patient record, all entries of one source, a bound member, or a former one with that name and birth date.
+//
+// A member keeps the details that its source has withdrawn, and has none if release 0.6.0 stored it. Only the record
+// has a source's current ones, so each detail of a member without an entry counts.
+func (c *Chart) hasOtherDetails(request Request) bool {
+	isMember := c.findMember(request.MemberID).MemberID == request.MemberID
 	hasAgreeingEntry := map[string]bool{} // by source, because a duplicate has identifiers of its own
 	for _, entry := range request.Record.Entries {
-		hasAgreeingEntry[entry.Source] = hasAgreeingEntry[entry.Source] || !person.differsInDetails(entry.Person)
+		isDifferent := request.differsFrom(entry.Person, true)
+		switch {
+		case entry.Source == "" && isDifferent:
+			return true
+		case entry.Source != request.Source || !isMember: // a source may correct its own entry
+			hasAgreeingEntry[entry.Source] = hasAgreeingEntry[entry.Source] || !isDifferent
+		}
 	}
 	isDifferent := func(member Member) bool {
-		return !member.IsFormer && member.SameAs == 0 && member.Person != nil && person.differsInDetails(*member.Person)
+		if member.MemberID == request.MemberID || member.SameAs != 0 || member.Person == nil {
+			return false
+		}
+		isSamePerson := !member.IsFormer || (request.Person != nil && request.Person.Matches(*member.Person))
+		return isSamePerson && request.differsFrom(*member.Person, hasAgreeingEntry[member.Source])
 	}
 	return slices.ContainsFunc(c.Members, isDifferent) || slices.Contains(slices.Collect(maps.Values(hasAgreeingEntry)), false)
 }

@@ -30,7 +30,7 @@ type authorTexts struct {
 	reverted map[int64]medicationTexts // for an entry that an undo has returned to its state before a run, by its number
 
 	firstRevertedRun int64 // of an undo: the first run whose change of one of the list's Medications it takes back
-	changesDrug      bool  // the merge has replaced a Medication with one for which fhir.HasSameDrug is false
+	changesDrug      bool  // the merged list lacks one of stored, or has a version for which fhir.HasSameDrug is false
 }
 
 // pinMedications requires that the merge has brought the Medications and all other entries to their new states.
@@ -43,11 +43,12 @@ func (m *merger) pinMedications() (hasPinned bool) {
 		stored: m.listReplacedMedications(false), outdated: m.listReplacedMedications(true), source: m.listSourceMedications(),
 		reverted: map[int64]medicationTexts{}, firstRevertedRun: m.UndoneRun,
 	}
-	for name, text := range texts.outdated {
+	for name := range texts.outdated {
 		texts.firstRevertedRun = min(texts.firstRevertedRun, cmp.Or(m.RevertedMedications[name], m.UndoneRun))
-		if entry := m.findEntry(newRemoval(name)); entry != nil && m.rewrites[name].originalText != nil {
-			texts.changesDrug = texts.changesDrug || !fhir.HasSameDrug(text, entry.GetResource())
-		}
+	}
+	for name, text := range texts.stored {
+		entry := m.findEntry(newRemoval(name))
+		texts.changesDrug = texts.changesDrug || entry == nil || !fhir.HasSameDrug(text, entry.GetResource())
 	}
 	if len(texts.outdated)+len(texts.source)+len(m.Resolutions) == 0 && !m.IsUndo {
 		return false

@@ -114,7 +114,8 @@ func (m *merger) listReferencedVersions(entry *fhir.Entry, name fhir.Name) medic
 }
 
 // replacesReferencedVersion reports whether this merge has replaced the version that the entry called name references
-// with other content. If the Medication states no version, an unchanged reference shows that.
+// with other content. If the Medication states no version, an unchanged reference shows that, and one from which
+// an earlier release has removed the version may be unchanged.
 func (m *merger) replacesReferencedVersion(name fhir.Name, target versionedTarget) bool {
 	record := m.rewrites[target.name]
 	if record.originalText == nil || record.current.HasSameContent(record.original) || !target.isOtherVersion() {
@@ -123,7 +124,12 @@ func (m *merger) replacesReferencedVersion(name fhir.Name, target versionedTarge
 	if replacedVersion := getVersionID(record.originalText); replacedVersion != "" {
 		return replacedVersion == target.referencedVersion
 	}
-	return slices.ContainsFunc(m.listVersionedTargets(m.rewrites[name].originalText), func(earlier versionedTarget) bool {
+	originalText := m.rewrites[name].originalText
+	mayHaveLostVersion := m.Ledger.Rows[name].RunNumber < m.FirstVersionedRun && target.storedVersion == "" &&
+		slices.ContainsFunc(fhir.ListMedicationReferences(originalText), func(earlier fhir.MedicationReference) bool {
+			return earlier.Target == target.name
+		})
+	return mayHaveLostVersion || slices.ContainsFunc(m.listVersionedTargets(originalText), func(earlier versionedTarget) bool {
 		return earlier.name == target.name && earlier.referencedVersion == target.referencedVersion
 	})
 }

@@ -3,12 +3,12 @@ package merge
 import "pickett.example/maskstore/internal/admin/fhirimport/fhir"
 
 // checkVersionIDs makes a change unordered if its meta.versionId may be lower than that of the source's known version.
-// It covers the rows without a VersionNumber, and the plan covers the others. See journal/bugs/export-faults-without-evidence.md.
+// It covers Medications and the rows without a VersionNumber, and the plan covers the others. See journal/bugs/export-faults-without-evidence.md.
 func (m *merger) checkVersionIDs() {
 	for name, change := range m.changes {
 		known := m.rows[name].State
 		isContentChange := change.Text != nil && !known.Digest.IsZero() && !change.Digest.HasSameContent(known.Digest)
-		if !isContentChange || known.VersionNumber != 0 || change.State.UpdatedAt > known.UpdatedAt {
+		if !isContentChange || (known.VersionNumber != 0 && !name.IsMedication()) || change.State.UpdatedAt > known.UpdatedAt {
 			continue
 		}
 		entry, number := m.findEntry(change), fhir.ParseVersionNumber(getVersionID(change.Text))

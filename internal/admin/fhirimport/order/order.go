@@ -30,8 +30,21 @@ type SourceState struct {
 	SameAs    fhir.SourcePatient // that the patient map names for Patient, or 0
 	Export    Export             // zero if the resource was found in the list, and not in an export
 	// VersionNumber is the highest fhir.ParseVersionNumber of this state and of the earlier ones with its content.
-	// It is 0 for a Medication, after a deletion, and in a state that release 0.6.0 has written.
+	// A state without a number, such as a deletion, has its predecessor's. Release 0.6.0 stores none.
 	VersionNumber uint64
+}
+
+// MayHaveEarlierNumber reports whether s, a version of a resource, may precede known by its VersionNumber.
+func (s SourceState) MayHaveEarlierNumber(known SourceState) bool {
+	switch {
+	case s.VersionNumber == 0 || known.Presence == NeverSeen:
+		return false
+	case known.VersionNumber == 0: // the merge takes the number of a present resource from its entry
+		return known.Presence < Present && s.UpdatedAt == 0
+	case known.Presence == Deleted:
+		return s.VersionNumber <= known.VersionNumber
+	}
+	return s.VersionNumber < known.VersionNumber
 }
 
 // SelectNewerState combines the states of one resource in two lists.

@@ -83,7 +83,9 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		decision.order = group.getOrder(func(other order.SourceState) order.Order {
 			return export.OrderResource(decision.state.UpdatedAt, other, p.history.LastComplete[resourceType])
 		})
-		decision.checkVersionNumber(known)
+		if !isMedication || known.Presence != order.Present { // the merge checks that, and marks the lists
+			decision.checkVersionNumber(known)
+		}
 	case isMedication:
 		return p.checkMedicationCopies(group)
 	case known.Presence == order.NeverSeen && !isSuspected:
@@ -96,8 +98,8 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	default: // also if the resource is known to be absent, because a restore may have brought it back
 		decision.state.Presence, decision.order = order.Omitted, group.getOrder(export.OrderOmission)
 		decision.state.Export.ModifiedAt = p.fileTimes[resourceType]
-		decision.state.VersionNumber = known.VersionNumber
 	}
+	decision.state.VersionNumber = cmp.Or(decision.state.VersionNumber, known.VersionNumber)
 	// A file that is older than the rest of its export may be left over from an earlier one.
 	if file := decision.state.Export; decision.order == order.Newer && export.Sequence != known.Export.Sequence &&
 		file.IsModifiedBefore(cmp.Or(known.Export.ModifiedAt, p.history.LastComplete[resourceType].ModifiedAt)) {
@@ -118,12 +120,12 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	return p.addDecision(group, decision)
 }
 
-// checkVersionNumber makes a decision unordered if its meta.versionId says that it is older than the known version.
+// checkVersionNumber makes a decision unordered if its meta.versionId may be older than the known state.
 // FHIR does not require a counter there, so a later meta.lastUpdated overrules it.
 func (i *item) checkVersionNumber(known order.SourceState) {
-	isLower := i.state.VersionNumber != 0 && i.state.VersionNumber < known.VersionNumber
+	isUpdatedLater := i.state.UpdatedAt > cmp.Or(known.UpdatedAt, known.Export.GetDate())
 	switch {
-	case !isLower || i.order != order.Newer || i.state.UpdatedAt > known.UpdatedAt:
+	case i.order != order.Newer || isUpdatedLater || !i.state.MayHaveEarlierNumber(known):
 	case i.state.Digest.HasSameContent(known.Digest):
 		i.state.VersionNumber = known.VersionNumber
 	default:

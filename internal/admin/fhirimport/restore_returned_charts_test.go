@@ -10,37 +10,34 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 // s2chart-9: TestRestoreReturnsTheListsOfAChartWhoseReassignmentWasUndone has the same steps without south.
-func TestKnownBugRestoreSkipsAReturnedChartWithAFormerPatient(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2chart-9", `patient 0 has "", expected "latex peanut"`, func(t *testing.T) {
-		c := newNamedChartOfA(t)
-		c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940)).sharePatientIDs())
-		_, err := c.undoRun("south-1")
+func TestRestoreReturnsAReturnedChartWithAFormerPatient(t *testing.T) {
+	c := newNamedChartOfA(t)
+	c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940)).sharePatientIDs())
+	_, err := c.undoRun("south-1")
+	requireNoError(t, err)
+	store := &bulk.StateStore{Cluster: c.Connection}
+	shard, _, err := bulk.ReadState[chartShard](t.Context(), store, formatChartShardKey(plan.GetShard("0")))
+	requireNoError(t, err)
+	members := shard.Charts["0"].Members
+	if !slices.ContainsFunc(members, func(member identity.Member) bool { return member.IsFormer }) {
+		t.Fatalf("the members are %+v, expected a former one", members)
+	}
+	c.addClientAllergy(0, "peanut")
+	saved := c.beginBackup().Finish()
+	requireNoError(t, c.reassignUnderLock())
+	for _, runID := range []string{"north-3", "north-2"} {
+		_, err := c.Undo(t.Context(), runID, "", ImportOptions{ReviewedChartIDs: []string{"0"}})
 		requireNoError(t, err)
-		store := &bulk.StateStore{Cluster: c.Connection}
-		shard, _, err := bulk.ReadState[chartShard](t.Context(), store, formatChartShardKey(plan.GetShard("0")))
-		requireNoError(t, err)
-		members := shard.Charts["0"].Members
-		if !slices.ContainsFunc(members, func(member identity.Member) bool { return member.IsFormer }) {
-			t.Fatalf("the members are %+v, expected a former one", members)
-		}
-		c.addClientAllergy(0, "peanut")
-		saved := c.beginBackup().Finish()
-		requireNoError(t, c.reassignUnderLock())
-		for _, runID := range []string{"north-3", "north-2"} {
-			_, err := c.Undo(t.Context(), runID, "", ImportOptions{ReviewedChartIDs: []string{"0"}})
-			requireNoError(t, err)
-		}
-		c.checkCodes(patientKey, "A")
-		c.loseRecords(formatKey(0))
-		_, err = c.Restore(t.Context(), saved, backup.RestoreOptions{})
-		t.Logf("the restore returns %v", err)
-		c.checkIncompleteMark(formatKey(0), false)
-		c.CheckLists("latex peanut")
-	})
+	}
+	c.checkCodes(patientKey, "A")
+	c.loseRecords(formatKey(0))
+	_, err = c.Restore(t.Context(), saved, backup.RestoreOptions{})
+	t.Logf("the restore returns %v", err)
+	c.checkIncompleteMark(formatKey(0), false)
+	c.CheckLists("latex peanut")
 }
 
 // checkRestoredOwner restores a backup in which a client has added the Patient of the owner of chart 2, without a source.
@@ -74,8 +71,6 @@ func TestRestoreReturnsAPatientListWithoutTheErasedPatientsEntry(t *testing.T) {
 }
 
 // s2chart-5
-func TestKnownBugRestoreSkipsAPatientThatReplacedTheErasedPatientsEntry(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2chart-5", `Patient/2/Patient has \[\], expected \["owner"\]`, func(t *testing.T) {
-		checkRestoredOwner(t, false)
-	})
+func TestRestoreReturnsAPatientThatReplacedTheErasedPatientsEntry(t *testing.T) {
+	checkRestoredOwner(t, false)
 }

@@ -1,0 +1,66 @@
+package fhirimport
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+)
+
+// erasure-model-3
+func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		source, earlierImport string
+		keepsStored           bool
+	}{
+		"another source":         {source: "south"},
+		"the same source":        {source: "north"},
+		"second restored source": {source: "south", earlierImport: "east map=5:0 5=A 5:nut complete"},
+		"after --keep-stored":    {source: "south", keepsStored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
+			runImport := func(command string) {
+				words := strings.Fields(command)
+				_, err := r.importUnderLock(r.parseImport(words[0], words[1:]))
+				requireNoError(t, err)
+			}
+			if test.earlierImport != "" {
+				runImport(test.earlierImport)
+			}
+			if test.keepsStored { // An edited Patient gets the restore's own mark.
+				r.Memory.EditValue(patientKey, false, func(value []byte) []byte { return append(value, ' ') })
+			}
+			saved := r.beginBackup().Finish()
+			requireNoError(t, r.unbindUnderLock())
+			if test.earlierImport != "" {
+				_, _, err := r.parseCommand("east", []string{"unbind", "5"})(ImportOptions{})
+				requireNoError(t, err)
+			}
+			runImport(test.source + " map=9:0 9=C 9:egg complete confirm=dry-run")
+			r.losePersonRecords(formatShardKey("east", plan.GetPatientShard(fhir.HashPatientID("5"))))
+			r.restoreUnlessOtherPerson(saved)
+			if test.keepsStored {
+				_, err := r.Restore(t.Context(), saved, backup.RestoreOptions{KeepsStored: true, Prefixes: []string{"Patient/0/"}})
+				requireNoError(t, err)
+			}
+			r.dropAbsentShards()
+			for range 2 {
+				runImport("north map=0:0 0=A 0:latex complete")
+				if test.earlierImport != "" {
+					runImport(test.earlierImport)
+				}
+				r.CheckLists("egg")
+			}
+			isIdentity := func(conflict merge.Conflict) bool { return conflict.Reason == identityReason }
+			if conflicts := r.listOpenConflicts("north"); !slices.ContainsFunc(conflicts, isIdentity) {
+				t.Errorf("conflicts = %v, expected one with the reason %s", conflicts, identityReason)
+			}
+		})
+	}
+}
