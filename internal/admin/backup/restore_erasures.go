@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/erasure"
+	"pickett.example/maskstore/internal/erasurelist"
 )
 
 // A restore skips the records that were erased after its backup began. It cannot skip import's own
@@ -36,7 +37,22 @@ func (s *stateRestorer) prepareErasures(ctx context.Context) error {
 		return errors.New("a patient was erased after the backup began, and only the administrator can repeat " +
 			"that in import's own records, so no record was written; use admin.toml")
 	}
+	s.omitEarlierErasedPatients()
 	return err
+}
+
+// omitEarlierErasedPatients removes from s.erasures the sources' patients whose erasure precedes the backup, although
+// that of their chart was repeated. The backup has such a patient only if an operator has confirmed it in another chart.
+func (s *stateRestorer) omitEarlierErasedPatients() {
+	saved := s.source.erasures
+	overlapping := saved.SelectAfterBackup(saved, s.describeBackup().StartedAt)
+	for chartID, patients := range s.erasures.SourcePatients {
+		if saved.HasPatient(chartID) && !overlapping.HasPatient(chartID) {
+			s.erasures.SourcePatients[chartID] = slices.DeleteFunc(slices.Clone(patients), func(patient erasurelist.SourcePatient) bool {
+				return slices.Contains(saved.SourcePatients[chartID], patient)
+			})
+		}
+	}
 }
 
 func (s *stateRestorer) describeBackup() erasure.Backup {

@@ -14,7 +14,6 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
-	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/erasurelist"
 )
 
@@ -308,7 +307,7 @@ func (s *bindingStage) queueRequests(
 	}
 	if record.wasWritten {
 		request.Record = identity.ParsePatientRecord(record.value)
-		request.IsPatientLost = record.isIncomplete && !chart.HasEntries(record.value)
+		request.IsPatientLost = record.isLost
 	}
 	if s.isRoutine(current, next) && !request.Record.HasContradictingClientEntry(next.Person) {
 		return nil

@@ -46,3 +46,34 @@ func TestHistoryWithholdsAClientsListFromBeforeADeparture(t *testing.T) {
 		t.Errorf("no departure withholds the history of %s", clientListKey)
 	}
 }
+
+// late-list-write: the same writes are correct if the client's Patient is the source's person.
+func TestLateWriteOfAListJoinsNoClientsPatient(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	next := c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex"))
+	next.Concurrency = 1
+	var lateWrite func() error
+	c.Memory.InterceptWrite = func(key string, write func() error) error {
+		if key == formatKey(0) {
+			lateWrite = write
+		}
+		if lateWrite != nil {
+			return errKilled
+		}
+		return write()
+	}
+	c.checkError(next, errKilled)
+	c.Memory.InterceptWrite = nil
+	c.putPatientOfB()
+	requireNoError(t, lateWrite())
+	isAnswer := !c.Memory.Records[formatKey(0)].IsIncomplete() && len(c.ListCodes(formatKey(0))) > 0
+
+	c.checkConflicts(next, identityReason)
+	c.checkMark(formatKey(0), true)
+	knownbug.ExpectFailure(t, "late-list-write", "before the repeated import", func(t *testing.T) {
+		if isAnswer {
+			t.Error("another person's chart had the allergy before the repeated import, expected no answer")
+		}
+	})
+}

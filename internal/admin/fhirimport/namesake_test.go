@@ -123,3 +123,24 @@ func TestApplicantIsComparedByItsCurrentDetails(t *testing.T) {
 		})
 	}
 }
+
+// 0.6 listed-2: both patients were bound while one of them had no details.
+func TestFirstStatementOfADetailIsCompared(t *testing.T) {
+	t.Parallel()
+	for kind, details := range namesakeDetails {
+		t.Run(kind, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("north", formatTwin(0, details[0])))
+			newImport := func(source, members string) testImport {
+				return c.addPatientMap(c.newImport(source, formatTwin(7, members)), "7,0")
+			}
+			c.checkConflicts(newImport("east", namesakeName))
+			c.checkConflicts(newImport("south", namesakeName))
+			c.checkConflicts(newImport("east", details[0]))
+			south := newImport("south", details[1])
+			c.checkConflicts(south.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(south, merge.ReasonIdentity)...))
+			c.checkConflicts(c.newImport("north", formatTwin(0, details[0])))
+			c.checkConflicts(newImport("south", details[1]))
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -145,4 +146,24 @@ func TestOverwriteSkipsOnlyTheListsOfThePatientThatHasLeftASharedChart(t *testin
 		c.overwriteUnlessOtherPerson(saved, patientKey)
 		c.checkCodes(patientKey, "A")
 	}
+}
+
+// s2import-1
+func TestRepeatedErasureCoversNoPatientThatWasConfirmedElsewhere(t *testing.T) {
+	t.Parallel()
+	f := newMisfiledFixture(t)
+	f.movePatient()
+	f.erasePatient()
+	next := f.addPatientMap(f.newImport("north", misfiledLines...).markComplete(), "7,2")
+	f.checkError(next.resolveConflicts(merge.ConfirmIdentity, f.checkConflicts(next, identityReason)...), nil)
+	f.checkCodes(formatKey(2), "secret-1")
+	time.Sleep(time.Millisecond) // The backups of this fixture are ordered by their times.
+	saved := f.beginBackup().Finish()
+	f.erasePatient()
+	f.checkCodes(formatKey(2), "secret-1")
+	target, restorer := f.newRestorer(t)
+	_, err := restorer.Restore(t.Context(), saved, backup.RestoreOptions{})
+	requireNoError(t, err)
+	target.checkCodes(formatKey(2), "secret-1")
+	target.checkIncompleteMark(formatKey(2), false)
 }

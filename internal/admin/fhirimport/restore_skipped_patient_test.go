@@ -61,6 +61,16 @@ func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
 			if conflicts := r.listOpenConflicts("north"); !slices.ContainsFunc(conflicts, isIdentity) {
 				t.Errorf("conflicts = %v, expected one with the reason %s", conflicts, identityReason)
 			}
+			if test.source == "south" && test.earlierImport == "" {
+				// The operator repeats the commands that have followed the backup.
+				isOther := func(conflict merge.Conflict) bool { return conflict.Reason != merge.ReasonRestored }
+				restored := slices.DeleteFunc(r.listOpenConflicts("north"), isOther)
+				r.checkError(r.parseImport("north", []string{"map=0:0"}).resolveConflicts(merge.KeepStored, restored...), nil)
+				requireNoError(t, r.unbindUnderLock())
+				runImport("south map=9:0 9=C 9:egg complete confirm=dry-run")
+				r.checkCodes(patientKey, "C")
+				r.CheckLists("egg")
+			}
 		})
 	}
 }

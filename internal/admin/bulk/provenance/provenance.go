@@ -188,6 +188,11 @@ func (p Provenance) GetMark(source string) (writeID int64) {
 	return 0
 }
 
+// HasMark reports whether source has a mark, which may be 0.
+func (p Provenance) HasMark(source string) bool {
+	return slices.ContainsFunc(p.marks, func(m mark) bool { return m.SourceHash == xxh3.HashString(source) })
+}
+
 // SetMark records writeID as the last write of source.
 func (p *Provenance) SetMark(source string, writeID int64) {
 	hash := xxh3.HashString(source)

@@ -26,7 +26,7 @@ type Person struct {
 	SecondNameHashes    []uint64 // of those that are more than an initial; sorted
 	BirthOrder          int      // in a multiple birth, or 0
 
-	// The following only decide whether a match suffices for a new binding; see provesIdentity.
+	// The following only decide whether a match suffices; see provesIdentity and hasOtherDetails.
 	HasGivenNames    bool     // each of NameHashes is that of a name for which hasGivenName is true
 	Traits           uint8    // the bits of genderTraits and birthTraits that any description has had
 	IdentifierHashes []uint64 // sorted

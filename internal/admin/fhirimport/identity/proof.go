@@ -90,7 +90,7 @@ func (p Person) provesIdentity(other Person) bool {
 }
 
 // differsInDetails reports whether p and other have different genders, disagree about a multiple birth, or have
-// identifiers of one system and none in common. A source may correct those, so they never block a known person.
+// identifiers of one system and none in common. A source may correct those; see selectNewDetails.
 func (p Person) differsInDetails(other Person) bool {
 	differsIn := func(mask uint8) bool {
 		return p.Traits&mask != 0 && other.Traits&mask != 0 && p.Traits&other.Traits&mask == 0
@@ -130,7 +130,34 @@ func (r Request) differsFrom(other Person, isCurrent bool) bool {
 	return slices.ContainsFunc(descriptions, other.mayDifferInDetails)
 }
 
-// hasOtherDetails is the one comparison of details, for each patient that no check has compared with the chart's person.
+// selectNewDetails returns r with only the kinds of details that previous, the patient's person in the chart, lacks.
+// No check has compared those, while a source may correct the others. previous is nil before the first Patient.
+//
+// Release 0.6.0 stored no HasGivenNames and no identifiers. Those do not count as new, because two sources that use one
+// system for different numbers would have all their common patients blocked by the upgrade.
+func (r Request) selectNewDetails(previous *Person) Request {
+	if previous == nil {
+		return r
+	}
+	hasNewSystem := func(hash uint64) bool { return len(previous.listSystemIdentifiers(hash)) == 0 }
+	descriptions := []Person{{}}
+	for _, description := range r.Descriptions {
+		for _, mask := range []uint8{genderTraits, birthTraits} {
+			if previous.Traits&mask != 0 {
+				description.Traits &^= mask
+			}
+		}
+		isComplete := previous.HasGivenNames && len(previous.IdentifierHashes) < maxIdentifierCount
+		if !isComplete || !slices.ContainsFunc(description.IdentifierHashes, hasNewSystem) {
+			description.IdentifierHashes = nil
+		}
+		descriptions = append(descriptions, description)
+	}
+	r.Descriptions = descriptions
+	return r
+}
+
+// hasOtherDetails is the one comparison of details, for an applicant and for a member's new ones.
 // It reports whether the patient differs from any description of that person, whichever others agree: a client's entry
 // of the Patient record, all entries of one source, a bound member, or a former one with that name and birth date.
 //
