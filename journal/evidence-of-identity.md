@@ -7,13 +7,10 @@ and took a patient map on trust if the chart had no `Patient` ([0.6 listed-2](bu
 
 - A source has said which part of the name is a given name, by `given` or by the comma of `Byron, Ada`. A common identifier will do instead.
 - The two `Patient` resources differ neither in `gender`, nor in `multipleBirth`, nor in their identifiers. Identifiers differ if a system is common and no identifier is.
-  That holds for every bound member, and for one entry of each source in the chart's `Patient` record, which alone has the current details.
 
 If another source is bound to a chart without a person, only equal patient IDs join it without a confirmation.
 
 A description that differs as a twin from any bound member blocks its patient when that difference first appears, whatever else it matches. An undo takes its run's names back from the binding and the chart.
-
-A source may correct its own patient's gender or identifiers, so those never block a known person. They do count when a bound patient's first `Patient` arrives.
 
 | Option | Why not |
 |---|---|
@@ -25,4 +22,15 @@ A source may correct its own patient's gender or identifiers, so those never blo
 
 **Cost.** A source's first export of Patients after the upgrade rewrites their bindings and charts once. A correct map needs a confirmation if both names are plain text, if the sources use one system's URI for different numbers,
 or if a source without Patients was first. If that source has no entry left in the chart, [admission](admission-to-a-chart.md) refuses the confirmation until its patient is unbound.
-Existing bindings are not judged again.
+
+## One comparison of details
+
+The first design compared details in two places, each against some of the chart's descriptions. Testers found a path around each ([s2import-5](bugs/late-patient-of-a-namesake.md), [s2import-12](bugs/chart-without-a-patient-admits-a-namesake.md)).
+`hasOtherDetails` now judges every applicant, and every kind of detail that a member states for the first time. A difference from any description blocks, whichever others agree:
+each client's entry of the `Patient` record, all entries of one source, each bound member, and each former member with that name and birth date.
+
+A binding accumulates details, so only the record and the export have current ones. Where those are missing, each accumulated value counts.
+Storing the current details instead would need an order of the exports for each binding, and a late export would bring back a withdrawn value.
+
+A source may correct a detail that it has stated. Members of release 0.6.0 have no details, so the first export after the upgrade compares their `gender` and `multipleBirth`.
+It does not compare their identifiers: two sources that use one system's URI for different numbers would have every common patient blocked.

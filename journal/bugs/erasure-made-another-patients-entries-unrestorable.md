@@ -8,4 +8,5 @@
   It still skips a list of which nothing would remain.
 - **Test:** `TestRestoreReturnsASharedListWithoutTheErasedPatientsEntries`, `TestRestoreReturnsAPatientListWithoutTheErasedPatientsEntry` and `TestRemovalOfErasedEntriesCoversUnmarkedEntriesAndMedications`.
 - **Cost:** Each such list needs `restore --keep-stored`, also if only imports have written it.
-- **Still open:** If a client had replaced the erased patient's entry with the owner's `Patient`, restore cannot tell them apart, because a patient map may have changed the ID. It skips and marks that list. `TestKnownBugRestoreSkipsAPatientThatReplacedTheErasedPatientsEntry` is an expected failure.
+- **Second fix:** A client's `Patient` stays if it has another name and another birth date than the erased patient's binding in the backup (`TestRestoreReturnsAPatientThatReplacedTheErasedPatientsEntry`).
+- **Still open:** Any other client's `Patient` may be the erased one with a corrected name or birth date, and a patient map may have changed its ID. Restoring it could undo the erasure, so restore skips and marks that list. `TestKnownBugRestoreSkipsAPatientThatMayBeTheErasedOne` is an expected failure.

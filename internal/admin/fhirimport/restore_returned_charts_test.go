@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // s2chart-9: TestRestoreReturnsTheListsOfAChartWhoseReassignmentWasUndone has the same steps without south.
@@ -42,7 +43,7 @@ func TestRestoreReturnsAReturnedChartWithAFormerPatient(t *testing.T) {
 
 // checkRestoredOwner restores a backup in which a client has added the Patient of the owner of chart 2, without a source.
 // The misfiled patient is erased after the backup. If keepsImportedEntry is false, the client has removed that entry.
-func checkRestoredOwner(t *testing.T, keepsImportedEntry bool) {
+func checkRestoredOwner(t *testing.T, keepsImportedEntry bool, owner string) {
 	f := newMisfiledFixture(t)
 	key := formatListKey(2, patientType)
 	imported := slices.Clone(f.Memory.Records[key].Value)
@@ -50,7 +51,7 @@ func checkRestoredOwner(t *testing.T, keepsImportedEntry bool) {
 	if keepsImportedEntry {
 		bundle = fhir.ParseBundle(imported)
 	}
-	bundle.Entries = append(bundle.Entries, fhir.NewEntry("urn:uuid:owner", []byte(formatPatient(2, "owner", 1990))))
+	bundle.Entries = append(bundle.Entries, fhir.NewEntry("urn:uuid:owner", []byte(owner)))
 	f.Memory.EditValue(key, false, func([]byte) []byte { return bundle.Encode() })
 	saved := f.beginBackup().Finish()
 	f.Memory.EditValue(key, false, func([]byte) []byte { return imported })
@@ -67,10 +68,31 @@ func checkRestoredOwner(t *testing.T, keepsImportedEntry bool) {
 
 // s2chart-5
 func TestRestoreReturnsAPatientListWithoutTheErasedPatientsEntry(t *testing.T) {
-	checkRestoredOwner(t, true)
+	checkRestoredOwner(t, true, formatPatient(2, "owner", 1990))
 }
 
 // s2chart-5
 func TestRestoreReturnsAPatientThatReplacedTheErasedPatientsEntry(t *testing.T) {
-	checkRestoredOwner(t, false)
+	checkRestoredOwner(t, false, formatPatient(2, "owner", 1990))
+}
+
+func TestKnownBugRestoreSkipsAPatientThatMayBeTheErasedOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "s2chart-5", `Patient/2/Patient has \[\], expected \["owner"\]`, func(t *testing.T) {
+		checkRestoredOwner(t, false, `{"resourceType":"Patient","id":"2","code":"owner"}`)
+	})
+}
+
+func TestKnownBugRestoreSkipsAReturnedChartWithoutAProvenPerson(t *testing.T) {
+	knownbug.ExpectFailure(t, "s2chart-9", `patient 0 has "", expected "latex"`, func(t *testing.T) {
+		c := newNamedCluster(t, "first")
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+		saved := c.beginBackup().Finish()
+		c.unbindNorthPatient()
+		_, err := c.Undo(t.Context(), "north-2", "", ImportOptions{ReviewedChartIDs: []string{"0"}})
+		requireNoError(t, err)
+		c.checkCodes(formatKey(0), "latex")
+		c.loseRecords(formatKey(0))
+		c.restoreUnlessOtherPerson(saved)
+		c.CheckLists("latex")
+	})
 }
