@@ -25,13 +25,8 @@ func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
-			runImport := func(command string) {
-				words := strings.Fields(command)
-				_, err := r.importUnderLock(r.parseImport(words[0], words[1:]))
-				requireNoError(t, err)
-			}
 			if test.earlierImport != "" {
-				runImport(test.earlierImport)
+				r.runImportCommand(test.earlierImport)
 			}
 			if test.keepsStored { // An edited Patient gets the restore's own mark.
 				r.Memory.EditValue(patientKey, false, func(value []byte) []byte { return append(value, ' ') })
@@ -42,7 +37,7 @@ func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
 				_, _, err := r.parseCommand("east", []string{"unbind", "5"})(ImportOptions{})
 				requireNoError(t, err)
 			}
-			runImport(test.source + " map=9:0 9=C 9:egg complete confirm=dry-run")
+			r.runImportCommand(test.source + " map=9:0 9=C 9:egg complete confirm=dry-run")
 			r.losePersonRecords(formatShardKey("east", plan.GetPatientShard(fhir.HashPatientID("5"))))
 			r.restoreUnlessOtherPerson(saved)
 			if test.keepsStored {
@@ -51,9 +46,9 @@ func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
 			}
 			r.dropAbsentShards()
 			for range 2 {
-				runImport("north map=0:0 0=A 0:latex complete")
+				r.runImportCommand("north map=0:0 0=A 0:latex complete")
 				if test.earlierImport != "" {
-					runImport(test.earlierImport)
+					r.runImportCommand(test.earlierImport)
 				}
 				r.CheckLists("egg")
 			}
@@ -67,10 +62,58 @@ func TestRestoredBindingAddsNoEntryToAnotherPersonsList(t *testing.T) {
 				restored := slices.DeleteFunc(r.listOpenConflicts("north"), isOther)
 				r.checkError(r.parseImport("north", []string{"map=0:0"}).resolveConflicts(merge.KeepStored, restored...), nil)
 				requireNoError(t, r.unbindUnderLock())
-				runImport("south map=9:0 9=C 9:egg complete confirm=dry-run")
+				r.runImportCommand("south map=9:0 9=C 9:egg complete confirm=dry-run")
 				r.checkCodes(patientKey, "C")
 				r.CheckLists("egg")
 			}
 		})
 	}
+}
+
+// restored-member: the next person's Patient survives, and the chart's shard does not.
+func TestRestoredBindingAddsNothingBesideAnotherPersonsPatient(t *testing.T) {
+	t.Parallel()
+	const north, south, east = "north map=0:0 0=A 0:latex complete", "south map=9:0 9=C 9:egg complete", "east map=5:0 5=A complete"
+	for name, test := range map[string]struct {
+		beforeBackup, next string
+		afterRestore       []string
+	}{
+		"former source first":       {"", south, []string{north, south, north}},
+		"present source first":      {"", south, []string{south, north}},
+		"source with both patients": {east, "east map=9:0 9=C 9:egg complete", []string{north}},
+		"one source":                {"", "north map=9:0 9=C 9:egg complete", []string{north}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := &historyRunner{testCluster: newNamedChartOfA(t), imports: map[string]testImport{}}
+			if test.beforeBackup != "" {
+				r.runImportCommand(test.beforeBackup)
+			}
+			saved := r.beginBackup().Finish()
+			requireNoError(t, r.unbindUnderLock())
+			if test.beforeBackup != "" {
+				_, _, err := r.parseCommand("east", []string{"unbind", "5"})(ImportOptions{})
+				requireNoError(t, err)
+			}
+			r.runImportCommand(test.next + " confirm=dry-run")
+			for key := range r.Memory.Records {
+				if isChartShardKey(key) || strings.HasPrefix(key, formatShardPrefix("north")) {
+					r.loseRecords(key)
+				}
+			}
+			r.restoreUnlessOtherPerson(saved)
+			r.dropAbsentShards()
+			for _, command := range test.afterRestore {
+				r.runImportCommand(command)
+				r.checkCodes(patientKey, "C")
+				r.CheckLists("egg")
+			}
+		})
+	}
+}
+
+// runImportCommand takes a source's name and the words of parseImport.
+func (r *historyRunner) runImportCommand(command string) {
+	words := strings.Fields(command)
+	_, err := r.importUnderLock(r.parseImport(words[0], words[1:]))
+	requireNoError(r.t, err)
 }

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -17,26 +18,35 @@ type PatientRecord struct {
 
 // ListedPerson is an entry of a PatientRecord that has a name or a birth date.
 type ListedPerson struct {
-	Person Person
-	Source string // the name of the source in the entry's fullUrl; empty for a client's entry
+	Person   Person
+	MemberID // of the entry's fullUrl; zero for a client's entry
 }
 
 // ParsePatientRecord returns the PatientRecord of a value that was written. A client may have stored a bare Patient.
 func ParsePatientRecord(value []byte) PatientRecord {
 	record := PatientRecord{WasWritten: true}
-	addEntry := func(resource []byte, source string) {
+	addEntry := func(resource []byte, id MemberID) {
 		if person := ParsePerson(resource); !person.isZero() {
-			record.Entries = append(record.Entries, ListedPerson{Person: person, Source: source})
+			record.Entries = append(record.Entries, ListedPerson{Person: person, MemberID: id})
 		}
 	}
 	if bundle := fhir.ParseBundle(value); bundle != nil {
 		for _, entry := range bundle.Entries {
-			addEntry(entry.GetResource(), entry.GetSourceName())
+			addEntry(entry.GetResource(), parseMemberID(entry))
 		}
 	} else if jsontext.Value(value).IsValid() {
-		addEntry(value, "")
+		addEntry(value, MemberID{})
 	}
 	return record
+}
+
+func parseMemberID(entry *fhir.Entry) MemberID {
+	source := entry.GetSourceName()
+	if source == "" {
+		return MemberID{}
+	}
+	sourceID := strings.TrimPrefix(entry.GetSourceURL(), fhir.FormatFullURL(source, "Patient/"))
+	return MemberID{Source: source, Patient: fhir.HashPatientID(sourceID)}
 }
 
 // HasContradictingClientEntry reports whether a client has added a Patient that contradicts person, which may be nil.
