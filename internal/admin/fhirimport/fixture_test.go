@@ -81,6 +81,9 @@ func newMemoryCluster(t *testing.T) *testCluster {
 }
 
 func (c *testCluster) Restore(ctx context.Context, source *backup.Backup, options backup.RestoreOptions) (bulk.Counts, error) {
+	if c.Connection.Keyring == nil { // Restore compares the cluster's secrets with the backup's.
+		c.Connection.Keyring = bulktest.GenerateKeyring(c.t)
+	}
 	return (&backup.Cluster{Cluster: c.Connection, Ledgers: c.Cluster}).Restore(ctx, source, options)
 }
 
