@@ -62,9 +62,11 @@ func TestRefillAtLongRoundTripsTakesAMinuteAtMost(t *testing.T) {
 
 func TestRefillAtLongRoundTripsTakesAMinuteAtMostDespiteOverloadAndALiar(t *testing.T) {
 	t.Parallel()
-	seconds := measureRefillAtLongRoundTrips(t, byzantine.Forge, overload{maxQueueingDelay: 200 * time.Millisecond, refusalRate: 0.01})
-	checkAtMost(t, "the refill's time in seconds", seconds, 90) // It is 128 if each refusal ends the pass.
 	knownbug.ExpectFailure(t, "slow-refill", "the refill's time in seconds is .* expected at most", func(t *testing.T) {
+		seconds := measureRefillAtLongRoundTrips(t, byzantine.Forge, overload{maxQueueingDelay: 200 * time.Millisecond, refusalRate: 0.01})
+		if seconds > 90 { // This is not the expected symptom. The refill takes 128 s if each refusal ends the pass.
+			t.Fatalf("the refill took %.0f s, which is above 90 s", seconds)
+		}
 		checkAtMost(t, "the refill's time in seconds", seconds, 60)
 	})
 }
