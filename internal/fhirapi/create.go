@@ -112,12 +112,16 @@ func (c *creation) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	}
 	if c.condition != nil {
 		switch matches := list.findMatches(c.condition); {
+		case list.isIncomplete && earlier == nil:
+			return nil, Result{}, newError(ErrIncompleteList, "one of them may match If-None-Exist, and a match may be outdated")
+		case list.isIncomplete: // Only the request's own copy is certain.
 		case len(matches) == 1:
 			return nil, Result{Resource: list.renderResource(matches[0])}, nil
 		case len(matches) > 1:
 			return nil, Result{}, newError(ErrMultipleMatches, "If-None-Exist selects %d resources, expected at most 1", len(matches))
-		case list.isIncomplete:
-			return nil, Result{}, newError(ErrIncompleteList, "one of them may match If-None-Exist")
+		case earlier == nil && list.hasUncomparedDrug(c.condition):
+			return nil, Result{}, newError(ErrInvalidRequest,
+				"If-None-Exist cannot compare code with the drug in another resource's medicationReference; use an identifier")
 		}
 	}
 	if earlier != nil {

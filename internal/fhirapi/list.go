@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/rawjson"
 )
 
@@ -67,6 +68,9 @@ func (e *entry) getName() fhir.Name {
 	return e.stored.GetDescription().Name
 }
 
+// skippedTypes may be in another type's list without being served. Any other may be a misspelling, a container or a warning.
+var skippedTypes = slices.Concat(chart.ResourceTypes, []string{"Location", "Organization", "Practitioner", "PractitionerRole", "Substance"})
+
 // ParseList refuses a list with an entry that it cannot interpret, because a search would silently omit that entry.
 func ParseList(name ListName, record Record) (*List, error) {
 	bundle := fhir.NewBundle()
@@ -90,6 +94,9 @@ func newList(name ListName, bundle *fhir.Bundle, record Record) (*List, error) {
 			identity := e.getIdentity()
 			l.entries = append(l.entries, e)
 			l.entriesByIdentity[identity] = append(l.entriesByIdentity[identity], e)
+		} else if !slices.Contains(skippedTypes, e.resourceType) {
+			return nil, newError(ErrInvalidList, "entry[%d] of the record %s has the resourceType %s, expected %s",
+				index, name.Key(), e.resourceType, name.Type)
 		}
 	}
 	l.replacedVersions = keepLatestVersions(bundle.GetExtensionValues(replacedVersionsURL))

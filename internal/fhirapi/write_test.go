@@ -176,6 +176,7 @@ func TestConditionalCreate(t *testing.T) {
 	requireError(t, err, ErrIncompleteList)
 	first, err := createResource(t, &record, newAllergy, "1")
 	requireError(t, err, nil)
+	record.IsIncomplete = false
 	for _, condition := range []string{"identifier=a", "?identifier=a&patient=Patient/7", "http://gateway/fhir/AllergyIntolerance?identifier=a"} {
 		result, err := createResource(t, &record, newAllergy, "2", condition)
 		if err != nil || result.IsCreated || result.Resource.ID != first.Resource.ID {

@@ -60,13 +60,15 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhi
 	list, failure := h.renderList(c, name, patientStatus{}, memory, render)
 	// A Patient is written after the rest of its chart, and removed before it. So a list
 	// is truly empty only if it has the same version before and after a read of the Patient.
-	for isProven := list.provesPatient; failure == nil && !isProven; {
+	for isProven := list.provesPatient; !isProven && (failure == nil || isResourceAbsent(name, failure)); {
 		memory.Release()
 		previousVersion := list.version
-		var patient patientStatus
-		if patient, failure = h.checkPatient(c, name, true); failure == nil {
-			list, failure = h.renderList(c, name, patient, memory, render)
+		patient, patientFailure := h.checkPatient(c, name, true)
+		if patientFailure != nil {
+			failure = selectPatientFailure(failure, patientFailure)
+			break
 		}
+		list, failure = h.renderList(c, name, patient, memory, render)
 		isProven = list.provesPatient || list.version == previousVersion
 	}
 	body := list.body
@@ -76,6 +78,19 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhi
 		return
 	}
 	c.writeFHIR(http.StatusOK, body)
+}
+
+// isResourceAbsent reports whether failure says that the list lacks a resource, which needs the same proof as an empty search.
+func isResourceAbsent(name fhirapi.ListName, failure *problem) bool {
+	return getOutcome(failure) == problemNotFound.Code && name != name.PatientList()
+}
+
+// selectPatientFailure keeps absence, which may be nil, if the patient is unknown too.
+func selectPatientFailure(absence, patientFailure *problem) *problem {
+	if getOutcome(patientFailure) == problemUnknownPatient.Code {
+		return cmp.Or(absence, patientFailure)
+	}
+	return cmp.Or(patientFailure, absence)
 }
 
 // renderedList is the response for one version of a list.
@@ -244,13 +259,15 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 	if isCreation {
 		patient, patientFailure = h.checkPatient(c, name, false)
 	}
+	var isUnproven, exists bool // of the last list that update has seen
 	update := func(current records.Record) (envelope.Plaintext, error) {
 		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), IsIncomplete: current.IsIncomplete(), HasTag: current.HasTag}
 		list, err := fhirapi.ParseList(name, record)
 		if err != nil {
 			return envelope.Plaintext{}, err
 		}
-		if patientFailure != nil && !list.ProvesPatient() {
+		isUnproven, exists = !list.ProvesPatient(), record.Exists
+		if patientFailure != nil && isUnproven {
 			return envelope.Plaintext{}, patientFailure
 		}
 		if patient.isImported && !record.Exists && !record.IsIncomplete { // the new list would read as complete
@@ -263,6 +280,10 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 		return envelope.Plaintext{Value: value}, err
 	}
 	_, failure = h.writeRecord(c, write{operation: operationPatch, key: name.Key(), value: body, update: update, tag: change.Tag()})
+	if isUnproven && isResourceAbsent(name, failure) {
+		patient, patientFailure = h.checkPatient(c, name, true)
+		failure = selectPatientFailure(failure, cmp.Or(patientFailure, convertError(patient.checkList(name, exists, nil))))
+	}
 	if getOutcome(failure) == problemNotModified.Code {
 		failure = nil
 	}

@@ -48,9 +48,9 @@ func checkRequest(manifest fhir.Manifest, input *plan.Options, options *ImportOp
 		return errors.New("its request has _since or _until, so the export is not complete; omit --complete")
 	case input.IsComplete:
 		return nil
-	case request.HasStatusFilter:
-		return errors.New("its request has a _typeFilter on a status, so an incremental export lacks the orders that " +
-			"were stopped, and they would stay active; export without that filter, and use --exclude-status")
+	case request.HasMutableFilter:
+		return errors.New("its request has a _typeFilter on more than category, class, intent and type, so an incremental export lacks " +
+			"the resources that have left the filter, and a stopped order would stay active; export without it, and use --exclude-status")
 	case since.IsZero() && !options.AllowsGap:
 		return errors.New("its request has no _since, but the manifest of a POST request omits all parameters; " +
 			"pass --complete, or --since with the request's _since")

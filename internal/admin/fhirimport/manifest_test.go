@@ -74,6 +74,10 @@ func TestManifestMustAgreeWithTheFlags(t *testing.T) {
 		{query: "_type=Goal", input: plan.Options{RequestedTypes: []string{"Flag"}}, expected: "omit --type"},
 		{query: "_since=2026-01-03T00:00:00Z", expected: "transactionTime is 2026-01-02"},
 		{query: since + "&_typeFilter=MedicationRequest%3Fstatus%3Dactive", expected: "--exclude-status"},
+		// s3client-3
+		{query: since + "&_typeFilter=MedicationRequest%3Fstatus%253Anot%3Dstopped", expected: "--exclude-status"},
+		{query: since + "&_typeFilter=MedicationRequest%3F_filter%3Dstatus%20eq%20active", expected: "--exclude-status"},
+		{query: since + "&_typeFilter=Goal%3Fcategory%3Da,Patient%3Fcategory%3Da%26active%3Dtrue", expected: "--exclude-status"},
 	} {
 		path := filepath.Join(t.TempDir(), "manifest.json")
 		requireNoError(t, os.WriteFile(path, []byte(formatManifest(getDay(2), test.query, 0)), 0o600))

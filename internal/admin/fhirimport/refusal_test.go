@@ -29,7 +29,7 @@ func TestPartialExportIsRefused(t *testing.T) {
 	c.checkConflicts(c.newImport("north", latex, formatAllergy("b", 1, "penicillin")).markComplete())
 	c.checkRefusal(c.newImport("north", latex, partialOutcome).markComplete(), "the export is partial")
 	c.checkRefusal(c.newImport("north", latex, partialOutcome), "the export is partial")
-	for _, code := range []string{"incomplete", "timeout", "too-costly", "throttled", "suppressed"} {
+	for _, code := range []string{"incomplete", "timeout", "too-costly", "throttled", "suppressed", "invalid", "not-found", "business-rule", ""} {
 		warning := fmt.Sprintf(`{"resourceType":"OperationOutcome","issue":[{"severity":"warning","code":%q}]}`, code)
 		c.checkRefusal(c.newImport("north", latex, warning), "the export is partial")
 	}

@@ -119,7 +119,7 @@ func TestRequestIsParsedWithOrWithoutEscapes(t *testing.T) {
 		"_type=Patient&_type=Goal&_since=2026-01-01T00:00:00Z&_typeFilter=Goal%3Fcategory%3Ddietary",
 	} {
 		request, err := parseRequest("https://ehr.example/fhir/Group/1/$export?"+query, "")
-		isExpected := slices.Equal(request.Types, []string{"Patient", "Goal"}) && !request.HasStatusFilter &&
+		isExpected := slices.Equal(request.Types, []string{"Patient", "Goal"}) && !request.HasMutableFilter &&
 			request.Since.Equal(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
 		if err != nil || !isExpected {
 			t.Errorf("%s: request = %+v, error %v; expected two types since the start of 2026", query, request, err)

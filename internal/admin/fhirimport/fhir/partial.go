@@ -21,10 +21,8 @@ var errSubsetted = errors.New(
 // partialIssueCodes are the codes of R4's IssueType which mean, at any severity, that results may be missing.
 var partialIssueCodes = []string{"incomplete", "timeout", "too-costly", "throttled", "suppressed"}
 
-// failureIssueCodes are the codes which mean that in a warning. A server may report an omitted resource with that severity.
-var failureIssueCodes = []string{
-	"processing", "exception", "transient", "lock-error", "no-store", "too-long", "security", "login", "unknown", "expired", "forbidden",
-}
+// harmlessWarningCodes are the only codes with which a warning omits no resource of an exported type.
+var harmlessWarningCodes = []string{"informational", "not-supported"}
 
 // checkCompleteness refuses a line by which a server says that its export lacks resources or elements.
 // mayBeListed means that some version of the resource can be in a list.
@@ -42,7 +40,7 @@ func checkIssues(outcome rawjson.Object) error {
 	for _, element := range rawjson.SplitArray(outcome.GetValue("issue")) {
 		issue := rawjson.SplitObject(element)
 		severity, code := issue.GetString("severity"), issue.GetString("code")
-		isFailure := severity == "error" || severity == "fatal" || (severity == "warning" && slices.Contains(failureIssueCodes, code))
+		isFailure := severity == "error" || severity == "fatal" || (severity == "warning" && !slices.Contains(harmlessWarningCodes, code))
 		if isFailure || slices.Contains(partialIssueCodes, code) {
 			details := cmp.Or(issue.GetString("diagnostics"), rawjson.SplitObject(issue.GetValue("details")).GetString("text"))
 			return fmt.Errorf(

@@ -22,8 +22,8 @@ type Request struct {
 	Types []string  // _type
 	Since time.Time // _since, or zero
 	Until time.Time // _until or _till, or zero
-	// HasStatusFilter means that a _typeFilter selects by a status. The export then lacks each resource whose status has ended.
-	HasStatusFilter bool
+	// HasMutableFilter means that a resource can leave a _typeFilter, as when its status ends. The export then lacks that change.
+	HasMutableFilter bool
 	// PossiblePatientID is the segment that follows "patient" at the end of the path. The two segments either end the
 	// server's base URL, or select one patient on a server that ignores letter case. It is empty for every other path.
 	PossiblePatientID string
@@ -67,6 +67,9 @@ var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 
 // statusFilterPattern matches a search parameter such as status, clinical-status or status:not.
 var statusFilterPattern = regexp.MustCompile(`[?&]([a-z]+-)?status[:=]`)
+
+// constantFilterPattern matches no query, or one whose parameters name the kind of a resource, which stays the same.
+var constantFilterPattern = regexp.MustCompile(`^([ +]*[A-Za-z]+\?((category|class|intent|type)(:[a-z-]+)?=[^&?]*(&|$))*)?$`)
 
 // knownParameters are those that parseRequest interprets, and those that are known not to restrict an export.
 var knownParameters = []string{
@@ -158,7 +161,7 @@ func parseRequest(requestURL, baseURL string) (request Request, err error) {
 	}
 	filters := filterSeparatorPattern.ReplaceAllString(strings.Join(parameters["_typeFilter"], ","), "\n$1")
 	request.filters = slices.Sorted(strings.SplitSeq(filters, "\n"))
-	request.HasStatusFilter = slices.ContainsFunc(parameters["_typeFilter"], statusFilterPattern.MatchString)
+	request.HasMutableFilter = slices.ContainsFunc(request.filters, func(filter string) bool { return !constantFilterPattern.MatchString(filter) })
 	if request.Since, err = parseTimeParameter(parameters, "_since"); err != nil {
 		return request, err
 	}
