@@ -17,5 +17,5 @@ The withheld values include those that were only about the chart's own patient. 
 
 **What failed.** The record at first had the chart's ID in its key, and outlived that chart's erasure, which the script of 0.6 archive-14 found. An erasure now empties it (`TestErasureEmptiesTheChartsDepartures`).
 
-**Not covered.** Departures under an earlier release have no record, so only an erasure removes those values. After a recovery, the record withholds a list's new versions until they exceed the recorded one.
+**Not covered.** Departures under an earlier release [get their record](bugs/erasure-leaves-a-patient-whom-an-earlier-release-moved.md) only with the source's next import. After a recovery, the record withholds a list's new versions until they exceed the recorded one.
 If the recovery has [lost a departure](bugs/recovery-lost-a-departure.md), only an archive that answers shows that.

@@ -61,6 +61,7 @@ type importRun struct {
 	erasures          bulk.Erasures // as beginCommand has read them
 	bindings          *bindingStage
 	listTypes         *listTypeIndex
+	formerPatients    []chartPatient  // the results of listFormerPatients for the source's ledgers
 	unboundIDs        []string        // the source's IDs of the patients whose bindings the command ends
 	takenKeys         map[string]bool // has the key of every resolution, and is true for those of TakeSource
 	undoneRun         int64           // the number of the run that the command undoes, or 0
@@ -220,6 +221,7 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 	r.hasRestoredLists = slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
 	err = r.bindings.planBindings(ctx, func(key string, ledger merge.Ledger) error {
 		r.bindings.addRemovedMembers(key, ledger)
+		r.formerPatients = append(r.formerPatients, listFormerPatients(key, ledger)...)
 		for name, row := range ledger.Rows {
 			isOfLostRun := r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
 			next.FollowsLostRun = next.FollowsLostRun || isOfLostRun
