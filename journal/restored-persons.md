@@ -43,6 +43,6 @@ These are counts; the time was not measured.
 
 ## Limits
 
-- Two hosts' clocks still decide which charts changed their persons during an export that was kept after three scans, or that an earlier release wrote.
+- Two hosts' clocks still decide which charts changed their persons during an export that an earlier release wrote.
 - A stale survivor counts as a witness if it is as new as the backup.
 - Nothing marks a chart that the backup has without a `Patient`, or without a source's patient.

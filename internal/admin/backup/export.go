@@ -76,6 +76,9 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options bulk.Opt
 	result.setOverlappedSources(sources, idleSources)
 	// Without an import, the time of the reassignment comes from a wrong clock.
 	result.HasReassignment = result.HasReassignment && len(result.OverlappedSources) > 0
+	if result.HasReassignment {
+		idleSources = append(idleSources, archive.ReassignmentMarker)
+	}
 	err = writer.Finish(idleSources...)
 	return result, cmp.Or(context.Cause(ctx), err)
 }

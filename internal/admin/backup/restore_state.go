@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/commandlock"
@@ -63,6 +64,7 @@ func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
 		HasSelection:     s.options.hasSelection(),
 		IsOwnBackup:      s.restorer.isOwnBackup(),
 		BackupTime:       s.source.Summary.StartedAt.UnixMicro(),
+		HasReassignment:  slices.Contains(s.source.idleSources, archive.ReassignmentMarker),
 		SourceStates:     s.source.sourceStates,
 		HasLegacyHistory: s.source.hasLegacyHistory || (s.source.mayHideLegacyLists() && !s.restorer.isOwnBackup()),
 		ErasedPatients:   s.erasures.CollectSourcePatients(),

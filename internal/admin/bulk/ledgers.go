@@ -51,6 +51,8 @@ type Restore struct {
 
 	BackupTime   int64             // when the export started, in Unix microseconds
 	SourceStates map[string]Record // the backup's record with SourceStatePath of each source
+	// HasReassignment means that the export has noticed, without a clock, that a chart may have changed its person meanwhile.
+	HasReassignment bool
 	// ConsistentSources are the sources whose ledgers in the backup are known to agree with its lists.
 	ConsistentSources []string
 	HasLegacyHistory  bool // ShowsLegacyHistory is true for a record of the backup, or blind writes may have erased that

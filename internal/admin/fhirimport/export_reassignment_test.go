@@ -1,14 +1,17 @@
 package fhirimport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/envelope"
@@ -67,10 +70,19 @@ func TestExportNoticesAChangeOfPersonByASlowClock(t *testing.T) {
 		}
 	}}
 	exporter := &backup.Cluster{Cluster: &scanned, Ledgers: undatedLedgers{c.Cluster}}
-	result, err := exporter.Export(t.Context(), io.Discard, bulk.Options{})
+	var output bytes.Buffer
+	result, err := exporter.Export(t.Context(), &output, bulk.Options{})
 	requireNoError(t, errors.Join(err, reassignOnce()))
 	if !result.HasReassignment {
 		t.Error("HasReassignment = false, expected true")
+	}
+	reader, err := archive.NewReader(&output, c.Keyring)
+	requireNoError(t, err)
+	for err == nil {
+		_, err = reader.ReadRecord()
+	}
+	if !errors.Is(err, io.EOF) || !slices.Contains(reader.IdleSources, archive.ReassignmentMarker) {
+		t.Errorf("the idle sources are %q, error %v; expected the marker of a reassignment", reader.IdleSources, err)
 	}
 }
 

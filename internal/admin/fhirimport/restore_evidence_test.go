@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/commandlock"
@@ -210,15 +211,21 @@ func TestNoClockOrdersABackupAndAChangeOfPerson(t *testing.T) {
 	}
 }
 
+// 0.6 listed-11
 func TestNoClockHidesAChangeOfPersonDuringAKeptExport(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "listed-11", "expected one person", func(t *testing.T) {
+	checkRestore := func(t *testing.T, markers ...string) {
 		c, target := newNamedChartOfA(t), newNamedCluster(t, "new")
 		export := c.beginBackupAt(time.Now().Add(time.Hour))
+		export.Markers = markers
 		export.AddRecords(formatKey(0))
 		requireNoError(t, c.reassignUnderLock())
 		target.restoreUnlessOtherPerson(export.Finish())
 		target.checkOnePerson()
+	}
+	checkRestore(t, archive.ReassignmentMarker)
+	t.Run("by an earlier release", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "listed-11", "expected one person", func(t *testing.T) { checkRestore(t) })
 	})
 }
 

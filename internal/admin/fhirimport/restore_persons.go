@@ -92,7 +92,7 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 			if departedAt := provenance.Decode(record.Plaintext).GetDepartureTime(); s.Overwrite && departedAt != 0 {
 				s.addSavedDeparture(record.Key, departedAt)
 			}
-			if hasOverlap && getListDepartureTime(record.Plaintext) > s.BackupTime {
+			if hasOverlap && s.mayFollowExportStart(getListDepartureTime(record.Plaintext)) {
 				s.vacatedCharts.Store(chart.ParsePatientID(record.Key), true)
 			}
 			if s.FollowsRecovery && isList {
@@ -116,6 +116,12 @@ func (s *ledgerGuard) findForeignCharts(ctx context.Context) error {
 	return cmp.Or(s.findFirstPatients(ctx), s.compareSurvivors(ctx))
 }
 
+// mayFollowExportStart takes the time of a change of person in the backup, or 0. Nothing says which of them
+// the export has noticed, because that time is another host's. An earlier release's export has recorded none.
+func (s *ledgerGuard) mayFollowExportStart(changedAt int64) bool {
+	return changedAt != 0 && (s.HasReassignment || changedAt > s.BackupTime)
+}
+
 // addSavedCharts takes a chart shard of the backup. If a chart has changed its person during the export, each list may be either person's.
 func (s *ledgerGuard) addSavedCharts(saved envelope.Plaintext, hasOverlap bool) {
 	shard, _, _ := bulk.DecodeState[chartShard](saved) // a damaged shard names nobody
@@ -123,7 +129,7 @@ func (s *ledgerGuard) addSavedCharts(saved envelope.Plaintext, hasOverlap bool) 
 		if chart.ReassignedAt != 0 {
 			s.savedReassignments[chartID] = chart.ReassignedAt
 		}
-		if hasOverlap && chart.ReassignedAt > s.BackupTime {
+		if hasOverlap && s.mayFollowExportStart(chart.ReassignedAt) {
 			s.foreignCharts.Store(chartID, true)
 		}
 	}

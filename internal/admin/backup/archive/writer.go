@@ -63,6 +63,10 @@ func (w *Writer) writeEntry(kind entryKind, record bulk.Record) error {
 	return w.writeFields(extension, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value, requests)
 }
 
+// ReassignmentMarker, among the idle sources, says that a chart may have changed its person during the export.
+// It is no valid name of a source, so earlier releases ignore it.
+const ReassignmentMarker = "/reassignment"
+
 // Finish ends the backup. Without it, readers reject the output as truncated.
 // idleSources are the sources of which no import ran during the export.
 func (w *Writer) Finish(idleSources ...string) error {

@@ -20,6 +20,8 @@ import (
 type Export[B io.Closer] struct {
 	Writer  *archive.Writer
 	IsAdded map[string]bool // by key
+	// Markers are added to the idle sources, as archive.ReassignmentMarker is.
+	Markers []string
 
 	cluster         *Fixture
 	file            *os.File
@@ -60,7 +62,7 @@ func (e *Export[B]) AddRecords(keys ...string) {
 func (e *Export[B]) Finish() B {
 	t := e.cluster.t
 	e.AddRecords(slices.Sorted(maps.Keys(e.cluster.Memory.Records))...)
-	RequireNoError(t, errors.Join(e.Writer.Finish(e.listIdleSources()...), e.file.Close()))
+	RequireNoError(t, errors.Join(e.Writer.Finish(append(e.listIdleSources(), e.Markers...)...), e.file.Close()))
 	source, err := e.openBackup(t.Context(), e.file.Name(), e.keyring, nil)
 	RequireNoError(t, err)
 	t.Cleanup(func() { RequireNoError(t, source.Close()) })
