@@ -63,7 +63,7 @@ func (w *Writer) writeEntry(kind entryKind, record bulk.Record) error {
 	return w.writeFields(extension, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value, requests)
 }
 
-// ReassignmentMarker, among the idle sources, says that a chart may have changed its person during the export.
+// ReassignmentMarker is among the idle sources if a chart may have changed its person during the export.
 // It is no valid name of a source, so earlier releases ignore it.
 const ReassignmentMarker = "/reassignment"
 
