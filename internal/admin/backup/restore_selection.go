@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
 )
 
 // The FHIR API takes a known patient's absent or empty list for a true one. This file refuses each selection
@@ -112,6 +114,12 @@ func (s *selectionCheck) isListMissing(ctx context.Context, key string) (bool, e
 	patient, err := s.ReadIfDecryptable(ctx, getPatientKey(key))
 	if err != nil {
 		return false, err
+	}
+	// A killed import removes a Patient first, and its write that empties the list may still be in flight.
+	if !chart.HasEntries(patient.Value) && !patient.Version.IsZero() && !s.options.IsDryRun {
+		if _, err := s.Records.FenceRecord(ctx, key); err != nil && !errors.Is(err, records.ErrUndecryptable) {
+			return false, bulk.DescribeRecordError(key, err)
+		}
 	}
 	list, err := s.ReadIfDecryptable(ctx, key)
 	// A client's Patient in a vacated chart may be another person than the backup's.
