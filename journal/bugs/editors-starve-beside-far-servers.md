@@ -9,3 +9,4 @@
 - **Test:** `TestNoUpdateTimesOutBesideFarMembers` in internal/harness/simulation. The tester's load then had no failure in 140 calls.
 - **Cost:** A crashed writer delays the others by eight round trips to a write quorum, and not to the nearest b+1. That is the same 250 ms up to a round trip of 31 ms.
 - **Failed attempt:** Adding the Ticket replies to the lookups' mean changed every plan of an editor, and `TestContendingEditsBesideFaultsBlockNoReads` failed. That workload also misses the test's limit with two of nine other seeds, with or without this fix.
+  Of twelve seeds, one misses it, with the same figures before and after 6a615427: 14 of its 791 reads need a second round, which is above the 1% that a p99 hides.

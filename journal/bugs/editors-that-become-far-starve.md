@@ -4,7 +4,8 @@
 - **Found by:** the model-run author of the fix, in the simulator, while checking a tester's lead.
 - **Symptom:** Four of eight editors of one record become 600 ms away. Each of their calls then times out, for the whole minute of the run.
 - **Cause:** A poll of the queue lasts twice the round time, and at least 500 ms. That time follows only the lookups, and an editor sends none. So each poll expired before its replies, and the call released its ticket.
-- **Fix:** The round time also covers the Tickets' round trip to a write quorum.
+- **Fix:** The round time also covers the Tickets' round trip to a write quorum, up to 625 ms.
+- **Failed attempt:** Without bounds, a step of the simulated clock made that time overflow, and 9 of 3,470 seeds stalled (`TestStepOfTheClockGivesNoLongRoundTime` in internal/protocol/proposer).
 - **Test:** `TestNoUpdateTimesOutAfterItsHostHasBecomeFar` in internal/harness/simulation
 - **Cost:** The far editors now get their turns, and the near ones wait for those.
 

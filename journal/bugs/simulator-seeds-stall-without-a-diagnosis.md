@@ -4,6 +4,7 @@
 - **Symptom:** Operations did not finish within a progress check, in the seeds below.
 - **Cause:** Unknown. Any change of the protocol or the simulator gives a seed another schedule, so a seed that passes now shows no fix.
 - **Test:** None. At 6a615427 all seven seeds pass. Neither 2,511 seeds from 301,065,000 with `--steady-writers` nor 3,548 from 610,420,000 with `--small-tables` had a stall.
+  Nor had 6,032 seeds from 800,000,000, or 4,476 from 801,000,000 with `--steady-writers`, at 5085f192.
   The second range found [checker-3](checker-omits-an-evicted-conditional-write.md). Those ranges are small: 511,000 seeds of release 0.6.0 had four stalls.
 
 | Seed | Flag | What is known |

@@ -204,3 +204,16 @@ func TestRefusalByATagStoresItsStamp(t *testing.T) {
 		t.Errorf("the tag has not expired %v after the refusal", elapsed)
 	}
 }
+
+// far-editors: the product of a negative duration overflowed.
+func TestStepOfTheClockGivesNoLongRoundTime(t *testing.T) {
+	for _, step := range []time.Duration{-60 * year, 60 * year} {
+		env := &scriptedEnvironment{}
+		c := newCall(env, Request{})
+		c.contention.attemptStartedAt = env.Now().Add(-step)
+		c.recordFailure(register.Contention{RoundTime: time.Millisecond, QuorumRoundTrip: time.Hour})
+		if c.contention.roundTime > time.Second {
+			t.Errorf("after a step of %v, roundTime is %v, expected at most 1s", step, c.contention.roundTime)
+		}
+	}
+}

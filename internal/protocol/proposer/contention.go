@@ -87,9 +87,9 @@ func (c *call) recordFailure(reported register.Contention) {
 	c.contention.lossPercent = reported.LossPercent
 	c.contention.attemptDuration = c.env.Now().Sub(c.contention.attemptStartedAt)
 	// The limit removes a past delay, which the mean may still include.
-	c.ticket.quorumRoundTrip = min(reported.QuorumRoundTrip, c.contention.attemptDuration)
+	c.ticket.quorumRoundTrip = min(reported.QuorumRoundTrip, max(c.contention.attemptDuration, 0))
 	// RoundTime follows only the lookups, which a client that only edits never sends. A poll must outlast its replies.
-	c.contention.roundTime = max(reported.RoundTime, c.ticket.quorumRoundTrip*5/4)
+	c.contention.roundTime = max(reported.RoundTime, min(c.ticket.quorumRoundTrip, wire.MaxTicketWindow/2)*5/4)
 	c.ticket.endRenewals()
 	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
 	c.rankByAttempt()

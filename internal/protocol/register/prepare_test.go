@@ -163,3 +163,31 @@ func TestLateAttemptAlignsThePromisesWithoutALongerWait(t *testing.T) {
 		t.Errorf("the next Prepare has the minimum %v after %v, expected a round above 3 within the hedge delay", minimum, elapsed)
 	}
 }
+
+// s2write-3: on a slow link, further copies time out, and their members then no longer count as available.
+func TestPrepareThatHasALargeTableRetriesWithoutIt(t *testing.T) {
+	for tableBytes, expected := range map[int]int{100: 3, 40_000: 0} {
+		f, prepare := startPrepare(t, PrepareOptions{})
+		base, table := makeEdit(1, 1), make([]byte, tableBytes)
+		base.TableDigest = wire.ComputeTableDigest(table)
+		promise := makePromise(2, base)
+		promise.Table = table
+		f.answer(wire.KindPrepare, promise, 0, 1, 2)
+		for len(f.unanswered) < 9 {
+			f.tick()
+		}
+		requestCount := 0
+		for _, m := range f.unanswered {
+			if m.TableChoice == wire.TableAny {
+				requestCount++
+			}
+		}
+		if requestCount != expected {
+			t.Errorf("with a table of %d bytes, the retry asks %d members for it, expected %d", tableBytes, requestCount, expected)
+		}
+		f.answer(wire.KindPrepare, makePromise(2, base), 3, 4, 5, 6)
+		if result := prepare.Result(); !result.IsPromised || len(result.Base.Table) != tableBytes {
+			t.Errorf("IsPromised is %t with a table of %d bytes, expected true and %d", result.IsPromised, len(result.Base.Table), tableBytes)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -14,10 +15,17 @@ func (r *Read) chooseTableRequest(value valueRequest) wire.TableChoice {
 	switch {
 	case value == noValue:
 		return wire.TableNone
-	case r.needsTable && value >= smallValue:
+	case r.needsTable && value >= smallValue && !r.isRetryWithLargeTable():
 		return wire.TableAny
 	}
 	return wire.TableSmall
+}
+
+// isRetryWithLargeTable reports whether a Prepare that lacks promises already has a large table. Further copies would fill
+// a slow link, and a member whose copy times out no longer counts as available. If the base has another, fetchTable gets it.
+func (r *Read) isRetryWithLargeTable() bool {
+	return r.prepare != nil && r.isRetried && !r.prepare.hasBallot() &&
+		slices.ContainsFunc(r.candidates, func(c *candidate) bool { return len(c.table) > maxUnlimitedValueBytes })
 }
 
 // fetchContent requests what c lacks to be verified.
