@@ -86,7 +86,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		verdicts:         plan.NewShardQueue[verdict](r.plan.Options),
 		blocked:          newBlockedCharts(slices.Sorted(maps.Keys(r.plan.Types))),
 		group:            r.newGroupMembers(),
-		split:            &splitCharts{linkedIDs: map[string][]string{}, incompleteKeys: map[fhir.SourcePatient][]string{}},
+		split:            &splitCharts{chartIDs: map[fhir.SourcePatient][]string{}},
 		unbindRequests:   map[fhir.SourcePatient]string{},
 		leavers:          map[fhir.SourcePatient]*leaver{},
 		reassignedCharts: map[string]bool{},

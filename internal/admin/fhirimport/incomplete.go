@@ -104,7 +104,7 @@ type keyLister func(patient fhir.SourcePatient, binding identity.Binding) []stri
 
 // listIncompleteKeys is the keyLister of the marks that remain after the merge.
 func (s *bindingStage) listIncompleteKeys(patient fhir.SourcePatient, binding identity.Binding) []string {
-	keys := mergeKeys(binding.ListIncompleteKeys(), s.split.incompleteKeys[patient])
+	keys := mergeKeys(binding.ListIncompleteKeys(), s.split.listKeys(patient))
 	if !s.awaitsRepeatedImports() {
 		return keys
 	}

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/fhirapi"
 )
 
 const patientMerged = merge.ReasonPatientMerged
@@ -32,7 +36,7 @@ func TestSurvivorOfAnOpenPatientMergeHasNoEmptyList(t *testing.T) {
 		for writeCount, isKilled := 0, true; isKilled; writeCount++ {
 			c := newSplitCharts(t)
 			next := c.newImport("north", linked)
-			isKilled = c.killAfterWrites(next, writeCount)
+			isKilled = c.killAfterDistinctWrites(next, writeCount)
 			if c.hasLinkedPatient(0) || c.hasLinkedPatient(1) {
 				c.checkMark(formatKey(0), true)
 			}
@@ -41,6 +45,23 @@ func TestSurvivorOfAnOpenPatientMergeHasNoEmptyList(t *testing.T) {
 			c.checkMark(formatKey(2), false)
 		}
 	}
+}
+
+// killAfterDistinctWrites is killAfterWrites, but does not count the marks of most types, whose writes are alike.
+func (c *testCluster) killAfterDistinctWrites(next testImport, writeCount int) bool {
+	c.limitWrites(writeCount)
+	countWrite := c.Memory.InterceptWrite
+	countedTypes := append(fhirapi.ListWritableTypes(), patientType)
+	c.Memory.InterceptWrite = func(key string, write func() error) error {
+		if chart.ParsePatientID(key) != "" && !slices.Contains(countedTypes, path.Base(key)) {
+			return write()
+		}
+		return countWrite(key, write)
+	}
+	next.Concurrency = min(next.Concurrency, *killedWorkerCount)
+	_, _, err := c.runImport(c.t.Context(), next)
+	c.Memory.InterceptWrite = nil
+	return errors.Is(err, errKilled)
 }
 
 func (c *testCluster) hasLinkedPatient(chartID int) bool {

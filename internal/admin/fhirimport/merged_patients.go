@@ -16,16 +16,25 @@ import (
 
 // splitCharts is what one command has found out from the source's open patient-merged conflicts.
 type splitCharts struct {
-	linkedIDs      map[string][]string
-	mutex          sync.Mutex                      // guards incompleteKeys
-	incompleteKeys map[fhir.SourcePatient][]string // the sorted keys of the lists that need the mark of that patient
-	markedCharts   sync.Map                        // has the ID of each chart that markSplitChart has finished
+	mutex        sync.Mutex                      // guards chartIDs
+	chartIDs     map[fhir.SourcePatient][]string // of the charts whose lists need the mark of that patient
+	markedCharts sync.Map                        // has the ID of each chart that markSplitChart has finished
 }
 
-func (c *splitCharts) addKeys(owner fhir.SourcePatient, keys []string) {
+func (c *splitCharts) addChart(owner fhir.SourcePatient, chartID string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.incompleteKeys[owner] = mergeKeys(c.incompleteKeys[owner], keys)
+	c.chartIDs[owner] = append(c.chartIDs[owner], chartID)
+}
+
+// listKeys returns the sorted keys of the lists that need the mark of owner.
+func (c *splitCharts) listKeys(owner fhir.SourcePatient) (keys []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, chartID := range c.chartIDs[owner] {
+		keys = mergeKeys(keys, listSplitKeys(chartID))
+	}
+	return keys
 }
 
 // listSplitKeys returns the keys of all lists of a chart, apart from the Patient, whose write would change whom it admits.
@@ -97,7 +106,7 @@ func (s *bindingStage) markSplitChart(ctx context.Context, chartID string, linki
 		return err
 	}
 	keys := listSplitKeys(chartID)
-	s.split.addKeys(owner, keys)
+	s.split.addChart(owner, chartID)
 	if err := s.trackKeys(ctx, owner, keys); err != nil {
 		return err
 	}
