@@ -20,5 +20,5 @@
 | Mark the `Patient`, and let the FHIR API check it. | Only empty searches read the `Patient`, and the record interfaces never do. |
 | End the conflict with a version that has no link. | A server may drop the link without reversing the merge, and clients' entries stay in the other chart either way. |
 
-**Cost.** A merge takes 136 writes, and as many at its resolution. Most of those lists then remain as empty Bundles. Each command of the source reads each marked list twice while the conflict is open, and an undo reads each `Patient` that it visits once more.
+**Cost.** A merge takes 136 writes, and as many at its resolution. On a busy development cluster, one such import took 1.0 s instead of 0.15 s, and the resolution 0.5 s. Most of those lists then remain as empty Bundles. Each command of the source reads each marked list twice while the conflict is open, and an undo reads each `Patient` that it visits once more.
 Until an operator resolves the conflict, both charts are unreadable without the flag for incomplete lists, even if the source has moved every resource to the survivor.

@@ -16,6 +16,6 @@ Until then only a complete export of its type clears a tracked mark, because a s
 | Examine the lists that the import visits anyway. | A merge marks lists that have no ledger. |
 | Read only the source's types and the three that the FHIR API writes. | A merge marks every type, and all of those lists can be lost (s2chart-14). |
 
-**Cost.** That import reads 69 lists for each patient. A list can need a complete export although it lacks nothing.
+**Cost.** That import reads 69 lists for each patient. The time was not measured. A list can need a complete export although it lacks nothing.
 
 **Limit.** A merge's marks in a chart without a patient of the source are found only through its open or accepted conflict. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.

@@ -149,7 +149,7 @@ func (p patientStatus) checkList(name fhirapi.ListName, exists bool, value []byt
 	case p.isImported && !exists:
 		return newMissingListError(name)
 	case len(p.sourcesWithoutType) > 0 && !chart.HasEntries(value):
-		return fmt.Errorf("%w: no source of this patient has exported its %s resources; import a complete export of "+
+		return fmt.Errorf("%w: the imported exports do not cover this patient's %s resources; import a complete export of "+
 			"that type, or, if the source has none, run maskstore import --source NAME --empty-type %[2]s",
 			fhirapi.ErrIncompleteList, name.Type)
 	}
