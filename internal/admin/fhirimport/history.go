@@ -285,6 +285,11 @@ func (s *sourceState) markUndone(source string, number int64) error {
 		undone.FirstUndoneAfter = undone.UndoneAfter
 	}
 	undone.UndoneAfter = s.LastRunNumber
+	for _, problem := range s.Problems { // This undo finishes those, so its repetition needs their logs too.
+		if interrupted := s.findRun(problem.RunNumber); problem.Kind == problemInterruptedUndo && interrupted != nil {
+			interrupted.UndoneAfter = s.LastRunNumber
+		}
+	}
 	s.PastExports = slices.DeleteFunc(s.PastExports, func(past pastExport) bool {
 		first := s.findRun(past.RunNumber)
 		return first != nil && first.isUndone() && past.Export.Sequence == undone.Export.Sequence && !isRepeated

@@ -247,11 +247,12 @@ func (m *recoveryModel) runFaultStep() {
 	}
 }
 
-// failedSeeds have shown erasure-model-1 to erasure-model-4 and late-emptied-list, and run in addition to those of the flags.
+// failedSeeds have shown erasure-model-1 to erasure-model-4, late-emptied-list and repeated-undo,
+// and run in addition to those of the flags.
 var failedSeeds = []uint64{
 	6100121, 6100319, 6100508, 6100605, 6100804, 6101596, 6101974,
 	6102575, 6102771, 6102775, 6103049, 6104328, 6104435, 6104640, 6104694, 6104764, 6105003, 6107321, 6107385,
-	7101133,
+	7101133, 7106452,
 }
 
 // TestNoSequenceOfFaultsGivesAWrongChart continues after a failed seed, so that a campaign gives a failure rate.
