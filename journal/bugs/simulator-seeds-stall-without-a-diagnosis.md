@@ -1,6 +1,6 @@
 # Some simulator seeds stalled without a diagnosis
 
-- **ID:** 0.6 listed-19. **Status:** open, and not reproduced. **Found by:** the [simulator's campaigns](../simulation-campaigns.md), and the [last checks of release 0.6.0](../last-checks-0.6.md#511000-seeds-not-a-million).
+- **ID:** 0.6 listed-19. **Status:** open. **Found by:** the [simulator's campaigns](../simulation-campaigns.md), and the [last checks of release 0.6.0](../last-checks-0.6.md#511000-seeds-not-a-million).
 - **Symptom:** Operations did not finish within a progress check, in the seeds below.
 - **Cause:** Unknown. Any change of the protocol or the simulator gives a seed another schedule, so a seed that passes now shows no fix.
 - **Test:** None. At 6a615427 all seven seeds pass. Neither 2,511 seeds from 301,065,000 with `--steady-writers` nor 3,548 from 610,420,000 with `--small-tables` had a stall.
@@ -14,3 +14,4 @@
 | 401001099 | `--steady-writers` | The writers offered 3.4 times what the link carried. |
 | 1709, 610420042 | `--small-tables` | No cause is recorded. |
 | 610283322 | | A Store of 131,073 bytes was repeated while its connections closed. |
+| 803000920 | `--steady-writers` | It stalls at 5085f192 and at 89e10e56, as one of 1,672 seeds. The group has five members, one of which lies. Five writes a second reach their Store and are abandoned, so no version is committed for a minute. One write waits throughout, and 137 of 154 reads are abandoned. The cause is not diagnosed. |
