@@ -73,14 +73,17 @@ func (e *Erasures) DecodeStored(_ byte, decoder *gob.Decoder) error {
 	return err
 }
 
-// Merge returns the union of e and other, with the later times of each target. It modifies neither.
+// Merge returns the union of e and other, with the later attempt of each target. It modifies neither.
+// A finish time belongs to its start, because another cluster can finish an earlier attempt after a later one has begun.
 func (e Erasures) Merge(other Erasures) Erasures {
 	merge := func(first, second map[string]Erasure) map[string]Erasure {
 		union := make(map[string]Erasure, len(first)+len(second))
 		maps.Copy(union, first)
 		for target, next := range second {
 			known := union[target]
-			union[target] = Erasure{StartedAt: max(known.StartedAt, next.StartedAt), FinishedAt: max(known.FinishedAt, next.FinishedAt)}
+			if cmp.Or(cmp.Compare(next.StartedAt, known.StartedAt), cmp.Compare(next.FinishedAt, known.FinishedAt)) >= 0 {
+				union[target] = next
+			}
 		}
 		return union
 	}

@@ -75,7 +75,7 @@ func isFinished(err error) bool {
 // endsSuspension reports whether a restore that has returned err has left no record stale or missing without a mark.
 func endsSuspension(err error) bool {
 	keepsUnmarkedValues := errors.Is(err, ErrUnknownHistory) || errors.Is(err, ErrOtherPerson)
-	return err == nil || errors.Is(err, ErrMarkedLists) || (errors.Is(err, erasure.ErrOutdatedLog) && !keepsUnmarkedValues)
+	return err == nil || errors.Is(err, ErrMarkedLists) || (erasure.NeedsOperator(err) && !keepsUnmarkedValues)
 }
 
 func (o RestoreOptions) hasSelection() bool { return len(o.Keys)+len(o.Prefixes) > 0 }
@@ -140,7 +140,7 @@ func (s *stateRestorer) restorePhases(ctx context.Context, recordCount int64, ha
 	if err != nil {
 		return t.counts, t.counts.DescribeInterruption(err)
 	}
-	return t.counts, errors.Join(cmp.Or(t.checkKeptValues(), t.checkMarkedLists()), s.outdatedLogErr)
+	return t.counts, errors.Join(cmp.Or(t.checkKeptValues(), t.checkMarkedLists()), s.erasureErr)
 }
 
 // restoreRecords restores the records of visitRecords concurrently, and adds them to t.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -97,14 +98,34 @@ func (s *stateRestorer) checkErasedLeftovers() error {
 		`or run "maskstore import unbind" for that patient and repeat this restore`, erasure.ErrUnadopted, joinFirstItems(keys))
 }
 
+// checkSkippedValues names, in s.erasureErr, the skipped values of all parts that may have followed their erasure.
+func (s *stateRestorer) checkSkippedValues(ctx context.Context) error {
+	unordered, err := s.newEraser().SelectUnordered(s.describeBackup(), s.erasures)
+	if err != nil || unordered.IsEmpty() {
+		return err
+	}
+	var keys []string
+	isSelected := s.options.getSelector()
+	_, err = s.source.VisitRecords(func(record bulk.Record) error {
+		if unordered.HasKey(record.Key) && !record.Deleted && isSelected(record.Key) {
+			keys = append(keys, strconv.Quote(record.Key))
+		}
+		return ctx.Err()
+	})
+	if len(keys) > 0 {
+		s.erasureErr = fmt.Errorf("the values of %s were not restored: %w", joinFirstItems(keys), erasure.ErrUnorderedErasure)
+	}
+	return err
+}
+
 // repeatErasures follows the last record of all parts.
 func (s *stateRestorer) repeatErasures(ctx context.Context) error {
 	if s.options.IsDryRun || s.store.ScanRecords == nil {
 		return nil
 	}
 	if mayHaveErasedData := len(s.erasures.Patients) > 0 || s.restorer.followsRecovery(); mayHaveErasedData && s.options.selectsState() {
-		if err := s.newEraser().RepeatErasures(ctx); errors.Is(err, erasure.ErrOutdatedLog) {
-			s.outdatedLogErr = err
+		if err := s.newEraser().RepeatErasures(ctx); erasure.NeedsOperator(err) {
+			s.erasureErr = errors.Join(s.erasureErr, err)
 		} else if err != nil {
 			return err
 		}

@@ -27,7 +27,8 @@ type recordRestorer struct {
 	isDryRun bool
 	guard    bulk.LedgerGuard
 	// hasSelection means that the operator has named the records.
-	hasSelection bool
+	hasSelection  bool
+	savedErasures bulk.Erasures // the backup's own list
 }
 
 // comparison is the result of comparing a record of the cluster with the backup's.
@@ -228,6 +229,8 @@ func (r *recordRestorer) compareRecords(current records.Record, record bulk.Reco
 		reason, isOutdated = ReasonAbsent, true
 	case (stored.BackupTime == 0 || stored.CompareBackups(restored) < 0) && r.isStale(current, record):
 		reason, isOutdated = "stale", true
+	case r.mayBeRevert(current, record, stored, restored):
+		reason = ReasonUnknownHistory
 	case r.followsRecovery() && isOrderedByBackup(current.Version, stored, restored):
 		if stored.CompareBackups(restored) < 0 && !r.hasReplacedRecord(current, stored, record) {
 			reason, isOutdated = "restored", true
@@ -256,7 +259,10 @@ func (r *recordRestorer) compareRecords(current records.Record, record bulk.Reco
 	hasOtherImports := overwrite && !stored.HasSameImports(restored)
 	if reason != ReasonAbsent && hasSameValue(current, record) && !lacksMark && !hasOtherImports {
 		result.Reason, result.IsReplaced = string(bulk.OutcomeIdentical), false
-		result.needsWrite = isOutdated || overwrite && reason == ReasonUnknownHistory
+		// The repetition of an erasure could take a choice of settle for a failed write.
+		isUnprovenChoice := r.savedErasures.HasKey(record.Key) && current.Exists() && r.isSuspendedSinceBackup(record.Key) &&
+			provenance.GetSourceVersion(current.Plaintext, current.Version) != current.Version && stored.BackupTime == 0
+		result.needsWrite = isOutdated || isUnprovenChoice || overwrite && reason == ReasonUnknownHistory
 	}
 	return result
 }

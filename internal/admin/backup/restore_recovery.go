@@ -51,6 +51,17 @@ func (r *recordRestorer) hasReplacedRecord(current records.Record, stored proven
 		!r.precedesRecord(provenance.GetSourceVersion(current.Plaintext, current.Version), record)
 }
 
+// mayBeRevert reports whether a survivor above the backup's value may be a revert by release 0.6.0, which kept its target's
+// BackupTime. The restore of a backup from before an earlier recovery, during this suspension, can give the same record.
+func (r *recordRestorer) mayBeRevert(current records.Record, record bulk.Record, stored, restored provenance.Provenance) bool {
+	if stored.BackupTime == 0 || !r.isSuspendedSinceBackup(record.Key) || !stored.BackupPosition.HasSameCluster(restored.BackupPosition) {
+		return false
+	}
+	isAboveRecord := record.Slot.Less(bulk.GetSlot(provenance.GetSourceVersion(current.Plaintext, current.Version)))
+	isEdit := provenance.Decode(record.Plaintext).BackupTime == 0
+	return isAboveRecord && isEdit && stored.BackupPosition.GetEpoch() < r.Store.Map().Recovery.ResumedEpoch
+}
+
 // isStale reports whether a recovery has returned the record to a value from before the backup's, or has published a losing proposal.
 func (r *recordRestorer) isStale(current records.Record, record bulk.Record) bool {
 	if !r.isSuspendedSinceBackup(record.Key) {

@@ -27,19 +27,20 @@ type stateRestorer struct {
 	hasOtherSecrets bool
 	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
 	deletionsErr error
-	// outdatedLogErr wraps erasure.ErrOutdatedLog, or is nil. It does not prolong the suspension.
-	outdatedLogErr error
-	erasures       bulk.Erasures     // those that the backup may predate
-	restoreID      restoreID         // zero without a part
-	lock           *commandlock.Lock // nil in a dry run, and in every part but the first
-	wasAbsent      atomic.Bool       // the cluster lacked the record that was last compared
-	recordCount    atomic.Int64      // for readInterval
+	// erasureErr satisfies erasure.NeedsOperator, or is nil. It does not prolong the suspension.
+	erasureErr  error
+	erasures    bulk.Erasures     // those that the backup may predate
+	restoreID   restoreID         // zero without a part
+	lock        *commandlock.Lock // nil in a dry run, and in every part but the first
+	wasAbsent   atomic.Bool       // the cluster lacked the record that was last compared
+	recordCount atomic.Int64      // for readInterval
 }
 
 func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
 	return &stateRestorer{
 		restorer: recordRestorer{
 			Cluster: c, header: source.Summary.Header, isDryRun: options.IsDryRun, hasSelection: options.hasSelection(),
+			savedErasures: source.erasures,
 		},
 		store:   &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun},
 		source:  source,
@@ -149,6 +150,9 @@ func (s *stateRestorer) finishRestore(ctx context.Context, t *tally) error {
 		return err
 	}
 	if err := s.checkErasedLeftovers(); err != nil {
+		return err
+	}
+	if err := s.checkSkippedValues(ctx); err != nil {
 		return err
 	}
 	if err := s.repeatErasures(ctx); err != nil {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
@@ -145,6 +146,9 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 	update := e.beginArchiveUpdate(ctx, log.Erasures)
 	times := bulk.Erasure{StartedAt: getTimeAfter(log.Erasures)}
 	erasures := request.convertToErasures(times)
+	if err := checkListCapacity(listed.Merge(log.selectBegunErasures()), erasures); err != nil {
+		return result, err
+	}
 	if err := e.addErasures(ctx, &log, erasures); err != nil {
 		return result, err
 	}
@@ -164,7 +168,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 			remainderErr = e.addStateKeys(ctx, &log, state, found)
 		}
 		// A key that reads as never written may have a failed or lost write, whose value an archive keeps.
-		return cmp.Or(e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys)), remainderErr)
+		return cmp.Or(e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys), nil), remainderErr)
 	}
 	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords, false); err != nil {
 		return result, err
@@ -206,7 +210,7 @@ func (e *Eraser) addErasures(ctx context.Context, log *erasureLog, erasures bulk
 	if err := e.saveLog(*log); err != nil {
 		return err
 	}
-	_, err := e.newStore().MergeErasures(ctx, log.Erasures)
+	_, err := log.shareErasures(ctx, e.newStore(), erasures)
 	return err
 }
 
@@ -272,9 +276,10 @@ func (e *Eraser) addPendingKeys(log *erasureLog, keys []string) error {
 	return e.saveLog(*log)
 }
 
-func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []string) error {
+// writeTombstones takes the originals of the tombstones that it repeats, or nil.
+func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []string, originals map[string]replacedTombstone) error {
 	return e.deleteRecords(ctx, log, keys, func(ctx context.Context, key string, current records.Record) (wire.Version, error) {
-		return e.writeTombstone(ctx, key, current, log.Erasures.HasChartKey(key))
+		return e.writeTombstone(ctx, key, current, log.Erasures.HasChartKey(key), originals[key].Version)
 	})
 }
 
@@ -308,8 +313,11 @@ func (e *Eraser) deleteRecords(
 }
 
 // writeTombstone also replaces a tombstone, so that no interrupted write can take effect later.
-// Unlike a client's deletion, it keeps nothing of the provenance.
-func (e *Eraser) writeTombstone(ctx context.Context, key string, current records.Record, isInErasedChart bool) (wire.Version, error) {
+// Unlike a client's deletion, it keeps nothing of the provenance. The repetition of original, unless that is zero,
+// counts as no newer, so that a backup with a value from after the erasure replaces it.
+func (e *Eraser) writeTombstone(
+	ctx context.Context, key string, current records.Record, isInErasedChart bool, original wire.Version,
+) (wire.Version, error) {
 	for {
 		tombstone := envelope.Plaintext{Key: key, Writer: e.Identity.ID, Deleted: true}
 		if current.Version.IsZero() || isFence(current.Plaintext) {
@@ -317,6 +325,9 @@ func (e *Eraser) writeTombstone(ctx context.Context, key string, current records
 		}
 		if isInErasedChart && chart.IsPatientKey(key) {
 			tombstone.Provenance = chart.NewErasedProvenance()
+		}
+		if next := current.Version.NextSlot(); !original.IsZero() && original.Less(next) {
+			tombstone.Provenance = provenance.AppendSourceVersion(tombstone.Provenance, next, original)
 		}
 		version, err := e.Records.Replace(ctx, current.Version, tombstone)
 		if !errors.Is(err, records.ErrConflict) {

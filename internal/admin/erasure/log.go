@@ -44,6 +44,8 @@ type erasureLog struct {
 	Tombstones map[string]wire.Version `json:"tombstones,omitempty"`
 	// TombstoneEpochs has the epoch of the last map under which each of Tombstones was written or found to be current.
 	TombstoneEpochs map[string]uint64 `json:"tombstoneEpochs,omitempty"`
+	// ReplacedTombstones has the entries of Tombstones from before a suspension, whose repetitions have replaced them.
+	ReplacedTombstones map[string]replacedTombstone `json:"replacedTombstones,omitempty"`
 	// FormerLists has the first version of each list without an erased patient who had left its chart.
 	FormerLists map[string]wire.Version `json:"formerLists,omitempty"`
 	// FormerGenerations has the generation of those of FormerLists that a recovery had followed; see history.Erasure.
@@ -60,6 +62,14 @@ type erasureLog struct {
 	ForeignFormerKeys []string `json:"foreignFormerKeys,omitempty"`
 	// BackupErasures has the start of each erasure that a restored backup follows, by the start of that backup.
 	BackupErasures map[int64][]int64 `json:"backupErasures,omitempty"`
+}
+
+// replacedTombstone orders the versions of the disks that return during one suspension.
+type replacedTombstone struct {
+	Version wire.Version `json:"version"`
+	Epoch   uint64       `json:"epoch"` // see TombstoneEpochs
+	// ResumedEpoch is that of the suspension's maps. The entry is void under any other.
+	ResumedEpoch uint64 `json:"resumedEpoch"`
 }
 
 // readLog returns an empty log without a ClusterID if there is none.
@@ -99,6 +109,9 @@ func (e *Eraser) loadLog() (erasureLog, error) {
 	}
 	if log.TombstoneEpochs == nil {
 		log.TombstoneEpochs = map[string]uint64{}
+	}
+	if log.ReplacedTombstones == nil {
+		log.ReplacedTombstones = map[string]replacedTombstone{}
 	}
 	return log, err
 }

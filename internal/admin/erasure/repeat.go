@@ -5,13 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/storage"
@@ -19,49 +16,82 @@ import (
 
 // This file repeats erasures, and lists them.
 
-// ErrOutdatedLog means that a repetition has kept values which may be erased data, because they may also be new.
-var ErrOutdatedLog = errors.New("that file may predate an earlier recovery; use its latest copy, or erase the keys again if their values are not new")
+// ErrPendingArchives means that a repetition has left the archives to UpdateArchives.
+var ErrPendingArchives = errors.New(`an archive may keep erased values; start every repair agent, and run "maskstore erase repeat"`)
+
+// NeedsOperator reports whether err only names what an operator has to do after a finished repetition or restore.
+func NeedsOperator(err error) bool {
+	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) ||
+		errors.Is(err, ErrPendingArchives) || errors.Is(err, ErrUnorderedErasure)
+}
 
 // RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and
-// each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive.
-// ErrOutdatedLog, which covers only suspended partitions, follows all of that.
+// each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive,
+// but no suspension waits for one. An error that satisfies NeedsOperator, and names only suspended keys, follows all of that.
 func (e *Eraser) RepeatErasures(ctx context.Context) error {
-	ambiguousKeys, err := e.repeatErasures(ctx)
-	return cmp.Or(err, e.checkAmbiguousKeys(slices.DeleteFunc(ambiguousKeys, e.isServed)))
-}
-
-func (e *Eraser) checkAmbiguousKeys(keys []string) error {
-	if len(keys) == 0 {
-		return nil
+	isSuspended := e.Store != nil && e.Store.Map().Recovery.CountSuspendedPartitions() > 0
+	var kept keptKeys
+	var err error
+	if isSuspended && e.Archives != nil { // An agent that hangs would otherwise take archiveTimeout.
+		_, err = e.Archives().ReadErasureStates(ctx)
 	}
-	return fmt.Errorf("the erased keys %q keep values below their tombstones in %s: %w", keys, e.LogPath, ErrOutdatedLog)
+	if err == nil {
+		kept, err = e.repeatErasures(ctx)
+	}
+	if err != nil && isSuspended && e.Archives != nil {
+		archiveErr := err
+		if kept, err = e.withoutArchives().repeatErasures(ctx); err == nil {
+			err = e.checkPendingKeys(archiveErr)
+		}
+	}
+	if err != nil && !NeedsOperator(err) {
+		return err
+	}
+	kept.belowTombstone = slices.DeleteFunc(kept.belowTombstone, e.isServed)
+	kept.blindWrites = slices.DeleteFunc(kept.blindWrites, e.isServed)
+	return errors.Join(err, e.checkKeptKeys(kept))
 }
 
-// repeatErasures also returns the ambiguousKeys of findStaleKeys.
-func (e *Eraser) repeatErasures(ctx context.Context) (ambiguousKeys []string, err error) {
+// checkPendingKeys wraps archiveErr in ErrPendingArchives, unless the archives have nothing to erase.
+func (e *Eraser) checkPendingKeys(archiveErr error) error {
+	log, err := e.loadLog()
+	if err != nil || len(log.PendingKeys) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrPendingArchives, archiveErr)
+}
+
+// withoutArchives returns a copy of e that only logs the keys that the archives have to erase.
+func (e *Eraser) withoutArchives() *Eraser {
+	deferring := *e
+	deferring.defersArchives = true
+	return &deferring
+}
+
+func (e *Eraser) repeatErasures(ctx context.Context) (kept keptKeys, err error) {
 	log, unlock, err := e.lockLog(ctx)
 	defer unlock()
 	if err != nil {
-		return nil, err
+		return kept, err
 	}
-	if log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures); err != nil || log.Erasures.IsEmpty() {
-		return nil, err
+	if log.Erasures, err = log.shareErasures(ctx, e.newStore(), bulk.Erasures{}); err != nil || log.Erasures.IsEmpty() {
+		return kept, err
 	}
 	deleteStaleRecords := func(state bulk.ErasedState) (err error) {
 		if err := e.addUnfinishedFormerLists(ctx, &log, state); err != nil {
 			return err
 		}
 		var staleKeys []string
-		if staleKeys, ambiguousKeys, err = e.findStaleKeys(ctx, log); err != nil {
+		if staleKeys, kept, err = e.findStaleKeys(ctx, log); err != nil {
 			return err
 		}
-		return e.writeTombstones(ctx, &log, staleKeys)
+		return e.writeTombstones(ctx, &log, staleKeys, log.ReplacedTombstones)
 	}
 	_, err = e.destroyData(ctx, &log, log.Erasures, deleteStaleRecords, true)
 	if err = cmp.Or(err, e.markErasedPatients(ctx, log.Erasures.Select(bulk.Erasure.IsFinished))); err != nil || e.defersArchives {
-		return nil, err
+		return kept, err
 	}
-	return ambiguousKeys, e.updateOutdatedArchives(ctx, log)
+	return kept, e.updateOutdatedArchives(ctx, log)
 }
 
 // UpdateArchives applies the finished erasures to the outdated archives, and then returns the result of CheckArchives.
@@ -73,7 +103,7 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 		err = e.replaceDamagedList(ctx, log)
 	}
 	if err == nil {
-		log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures)
+		log.Erasures, err = log.shareErasures(ctx, e.newStore(), bulk.Erasures{})
 	}
 	if err == nil {
 		err = e.adoptUnloggedErasures(ctx, &log)
@@ -123,95 +153,25 @@ func (e *Eraser) replaceDamagedList(ctx context.Context, log erasureLog) error {
 
 // RepeatAfterRecovery is RepeatErasures, unless the log is empty. It then reads no record, because some may await settle.
 func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
-	var ambiguousKeys []string
+	var kept keptKeys
 	log, err := e.loadLog()
 	if err == nil && !log.Erasures.IsEmpty() {
-		ambiguousKeys, err = e.repeatErasures(ctx)
+		kept, err = e.repeatErasures(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("the partitions are recovered, but erased values may have returned; "+
 			"settle the undecided records, and run the command again: %w", err)
 	}
-	return e.checkAmbiguousKeys(ambiguousKeys)
+	if e.defersArchives { // The next repetition reports the kept values.
+		return nil
+	}
+	return e.checkKeptKeys(kept)
 }
 
 // RepeatBeforeResumption is RepeatAfterRecovery for suspended partitions. No client waits for an
 // archive, so it only logs the keys that the archives have to erase. The next repetition sends those.
 func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
-	withoutArchives := *e
-	withoutArchives.defersArchives = true // It then returns no ErrOutdatedLog, which the next repetition reports.
-	return withoutArchives.RepeatAfterRecovery(records.WithSuspendedPartitions(ctx))
-}
-
-// findStaleKeys returns the erased keys of suspended partitions that have a lower version than their tombstones, and no new data.
-// Such a value is ambiguous if clients may have written it after a recovery that log does not know: in any other partition,
-// and if log has missed the end of an earlier suspension. It records that the other tombstones are current.
-func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys, ambiguousKeys []string, err error) {
-	var mutex sync.Mutex
-	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		// The version of a choice of settle is above all others, however old its value is.
-		age := provenance.GetSourceVersion(current.Plaintext, current.Version)
-		isServed := e.isServed(key)
-		mayBeNew := isServed || e.hasMissedRecovery(log.TombstoneEpochs[key])
-		switch tombstone := log.Tombstones[key]; {
-		case current.Version == tombstone || !age.Less(tombstone):
-			log.TombstoneEpochs[key] = e.getEpoch()
-		case log.isFromLaterBackup(key, current):
-			log.Tombstones[key] = current.Version // After lost disks, the versions have begun again.
-			log.TombstoneEpochs[key] = e.getEpoch()
-		case mayBeNew && current.Exists():
-			ambiguousKeys = append(ambiguousKeys, key)
-		case !mayBeNew || (!isServed && current.Version.IsZero()):
-			staleKeys = append(staleKeys, key)
-		}
-		return nil
-	})
-	slices.Sort(ambiguousKeys)
-	return staleKeys, ambiguousKeys, err
-}
-
-// getEpoch returns 0 in a cluster without servers.
-func (e *Eraser) getEpoch() uint64 {
-	if e.Store == nil {
-		return 0
-	}
-	return e.Store.Map().Epoch
-}
-
-// hasMissedRecovery reports whether a recovery before the last one may have ended without a repetition that
-// has reached a tombstone from tombstoneEpoch. That repetition runs in the epoch before the suspension's end.
-func (e *Eraser) hasMissedRecovery(tombstoneEpoch uint64) bool {
-	if e.Store == nil {
-		return false
-	}
-	recovery := &e.Store.Map().Recovery
-	return len(recovery.RecoveryIDs) > 1 && tombstoneEpoch+1 < recovery.ResumedEpoch
-}
-
-// isServed reports whether clients can write key. They cannot in a cluster without servers.
-func (e *Eraser) isServed(key string) bool {
-	if e.Store == nil {
-		return false
-	}
-	clusterMap := e.Store.Map()
-	return !clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(e.Keyring.GetRecordID(key)))
-}
-
-// isFromLaterBackup reports whether a restore has taken current from a backup that began after every erasure of key.
-func (l *erasureLog) isFromLaterBackup(key string, current records.Record) bool {
-	stored := provenance.Decode(bulk.GetPlaintext(current))
-	followedStarts, isLogged := l.BackupErasures[stored.BackupTime]
-	mayFollowBackup := func(erasure bulk.Erasure) bool {
-		if isLogged {
-			return !slices.Contains(followedStarts, erasure.StartedAt)
-		}
-		// An overwrite states its own time instead of the backup's, and no position.
-		hasPosition := stored.BackupPosition != provenance.BackupPosition{}
-		return hasPosition || !erasure.IsFinished() || stored.BackupTime <= erasure.FinishedAt
-	}
-	return stored.BackupTime != 0 && l.Erasures.SelectKey(key).Select(mayFollowBackup).IsEmpty()
+	return e.withoutArchives().RepeatAfterRecovery(records.WithSuspendedPartitions(ctx))
 }
 
 // Status describes the erasure of one key or patient.

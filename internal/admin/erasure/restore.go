@@ -98,7 +98,7 @@ func (e *Eraser) ShareErasures(ctx context.Context, backup Backup, isDryRun bool
 	} else {
 		log.addForeignErasures(backup.Erasures)
 	}
-	if log.Erasures, err = store.MergeErasures(ctx, log.Erasures); err != nil || log.Erasures.IsEmpty() {
+	if log.Erasures, err = log.shareErasures(ctx, store, bulk.Erasures{}); err != nil || log.Erasures.IsEmpty() {
 		return bulk.Erasures{}, err
 	}
 	later := log.Erasures.SelectAfterBackup(backup.Erasures, backup.StartedAt)
@@ -133,12 +133,10 @@ func (e *Eraser) AdoptErasures(ctx context.Context, backup Backup) error {
 	if err != nil {
 		return err
 	}
-	if log.Erasures, err = e.newStore().MergeErasures(ctx, log.Erasures); err != nil {
+	if log.Erasures, err = log.shareErasures(ctx, e.newStore(), bulk.Erasures{}); err != nil {
 		return err
 	}
-	pending := log.Erasures.SelectUnfinished().SelectAgainst(log.Foreign, func(own, foreign bulk.Erasure) bool {
-		return own.StartedAt == foreign.StartedAt
-	})
+	pending := log.Erasures.SelectUnfinished().SelectAgainst(log.Foreign, hasSameStart)
 	if pending.IsEmpty() {
 		return nil
 	}

@@ -220,7 +220,7 @@ func writeStep(ctx context.Context, store *records.Store, planned *step, s suspi
 		if err != nil {
 			return err
 		}
-		restored = earlier.Plaintext
+		restored = provenance.ClearBackupTime(earlier.Plaintext)
 	}
 	restored = provenance.InheritMarks(restored, planned.baseProvenance)
 	restored.Key = planned.Key

@@ -33,6 +33,9 @@ func (p Provenance) CompareBackups(other Provenance) int {
 	return cmp.Or(cmp.Compare(a.epoch, b.epoch), a.slot.Compare(b.slot), timeOrder)
 }
 
+// GetEpoch returns the epoch in which the backup began, or 0 if p is unknown.
+func (p BackupPosition) GetEpoch() uint64 { return p.epoch }
+
 // HasSameCluster reports whether both positions are known, and belong to the backups of one cluster.
 func (p BackupPosition) HasSameCluster(other BackupPosition) bool {
 	return p.epoch != 0 && p.clusterHash == other.clusterHash

@@ -131,6 +131,17 @@ func ClearStaleOrigin(plaintext envelope.Plaintext, version wire.Version) envelo
 	return p.AttachTo(plaintext)
 }
 
+// ClearBackupTime returns plaintext for a write that stores an earlier value again. That write follows the value's backup,
+// which ClearStaleOrigin cannot see if a blind write has restarted the sequence.
+func ClearBackupTime(plaintext envelope.Plaintext) envelope.Plaintext {
+	p := Decode(plaintext)
+	if p.BackupTime == 0 {
+		return plaintext
+	}
+	p.BackupTime = 0
+	return p.AttachTo(plaintext)
+}
+
 // Rebind returns the plaintext of a write with value and nextVersion that is no edit of current, which
 // has the given version: its provenance means the same. isFirstFormat means that release 0.1.0 wrote current.
 func Rebind(current envelope.Plaintext, version wire.Version, isFirstFormat bool, value []byte, nextVersion wire.Version) envelope.Plaintext {

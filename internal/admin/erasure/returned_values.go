@@ -1,0 +1,153 @@
+package erasure
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file tells the erased values that a recovery has returned from new data.
+
+// These errors mean that a repetition has kept values which may be erased data, because they may also be new.
+var (
+	ErrOutdatedLog         = errors.New("that file may predate an earlier recovery; use its latest copy, or erase the keys again if their values are not new")
+	ErrPossiblyFailedWrite = errors.New("they may be failed writes from before the erasure; erase the keys again, or store the values again if they are new")
+)
+
+// keptKeys are the erased keys whose values may be erased data or new data.
+type keptKeys struct {
+	belowTombstone []string // see ErrOutdatedLog
+	blindWrites    []string // see ErrPossiblyFailedWrite
+}
+
+func (e *Eraser) checkKeptKeys(kept keptKeys) (err error) {
+	if keys := slices.Sorted(slices.Values(kept.belowTombstone)); len(keys) > 0 {
+		err = fmt.Errorf("the erased keys %q keep values below their tombstones in %s: %w", keys, e.LogPath, ErrOutdatedLog)
+	}
+	if keys := slices.Sorted(slices.Values(kept.blindWrites)); len(keys) > 0 {
+		err = errors.Join(err, fmt.Errorf("the erased keys %q keep the values of blind writes: %w", keys, ErrPossiblyFailedWrite))
+	}
+	return err
+}
+
+// findStaleKeys returns the erased keys of suspended partitions whose values precede their tombstones, and are no new data.
+// Such a value is kept if clients may have written it after a recovery that log does not know: in any other partition,
+// and if log has missed the end of an earlier suspension. It records that the other tombstones are current.
+func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys []string, kept keptKeys, err error) {
+	var mutex sync.Mutex
+	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		// The version of a choice of settle is above all others, however old its value is.
+		age := provenance.GetSourceVersion(current.Plaintext, current.Version)
+		isServed := e.isServed(key)
+		tombstone := e.getOriginalTombstone(log, key)
+		mayBeNew := isServed || e.hasMissedRecovery(tombstone.Epoch)
+		isDatedEarlier := !log.Erasures.SelectKey(key).Select(func(erasure bulk.Erasure) bool {
+			return age.UnixNano/1000 < max(erasure.StartedAt, erasure.FinishedAt)
+		}).IsEmpty()
+		// A tombstone keeps its record's counter, so a blind write that had reached too few servers has a higher version.
+		isUnprovenChoice := current.Exists() && age != current.Version && age.Sequence == 0 && age != tombstone.Version
+		isFailedWrite := isUnprovenChoice && isDatedEarlier && !mayBeNew
+		switch {
+		case current.Version == log.Tombstones[key]:
+			log.TombstoneEpochs[key] = e.getEpoch()
+		case log.isFromLaterBackup(key, current):
+			if precedesTombstone(age, log.Tombstones[key]) { // After lost disks, the versions have begun again.
+				e.keepOriginalTombstone(log, key, tombstone)
+				log.Tombstones[key] = current.Version
+			}
+			log.TombstoneEpochs[key] = e.getEpoch()
+		case !precedesTombstone(age, tombstone.Version) && !isFailedWrite:
+			if isUnprovenChoice {
+				kept.blindWrites = append(kept.blindWrites, key)
+			}
+			log.Tombstones[key] = tombstone.Version
+			log.TombstoneEpochs[key] = e.getEpoch()
+		case mayBeNew && current.Exists():
+			kept.belowTombstone = append(kept.belowTombstone, key)
+		case !mayBeNew || (!isServed && current.Version.IsZero()):
+			e.keepOriginalTombstone(log, key, tombstone)
+			staleKeys = append(staleKeys, key)
+		}
+		return nil
+	})
+	return staleKeys, kept, err
+}
+
+// precedesTombstone also covers a failed write that has lost its slot to tombstone.
+func precedesTombstone(version, tombstone wire.Version) bool {
+	return version.Less(tombstone) || (bulk.GetSlot(version) == bulk.GetSlot(tombstone) && version.Digest != tombstone.Digest)
+}
+
+// getOriginalTombstone returns the tombstone that key had before its partition's suspension, or else its current one.
+// Only that is comparable with the versions of a disk that returns during the suspension.
+func (e *Eraser) getOriginalTombstone(log erasureLog, key string) replacedTombstone {
+	current := replacedTombstone{Version: log.Tombstones[key], Epoch: log.TombstoneEpochs[key]}
+	if e.Store == nil {
+		return current
+	}
+	current.ResumedEpoch = e.Store.Map().Recovery.ResumedEpoch
+	if original, isReplaced := log.ReplacedTombstones[key]; isReplaced && original.ResumedEpoch == current.ResumedEpoch && !e.isServed(key) {
+		return original
+	}
+	delete(log.ReplacedTombstones, key)
+	return current
+}
+
+// keepOriginalTombstone precedes a repetition's change of log.Tombstones.
+func (e *Eraser) keepOriginalTombstone(log erasureLog, key string, original replacedTombstone) {
+	if e.Store != nil && !e.isServed(key) {
+		log.ReplacedTombstones[key] = original
+	}
+}
+
+// getEpoch returns 0 in a cluster without servers.
+func (e *Eraser) getEpoch() uint64 {
+	if e.Store == nil {
+		return 0
+	}
+	return e.Store.Map().Epoch
+}
+
+// hasMissedRecovery reports whether a recovery before the last one may have ended without a repetition that
+// has reached a tombstone from tombstoneEpoch. That repetition runs in the epoch before the suspension's end.
+func (e *Eraser) hasMissedRecovery(tombstoneEpoch uint64) bool {
+	if e.Store == nil {
+		return false
+	}
+	recovery := &e.Store.Map().Recovery
+	return len(recovery.RecoveryIDs) > 1 && tombstoneEpoch+1 < recovery.ResumedEpoch
+}
+
+// isServed reports whether clients can write key. They cannot in a cluster without servers.
+func (e *Eraser) isServed(key string) bool {
+	if e.Store == nil {
+		return false
+	}
+	clusterMap := e.Store.Map()
+	return !clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(e.Keyring.GetRecordID(key)))
+}
+
+// isFromLaterBackup reports whether a restore has taken current from a backup that began after every erasure of key.
+func (l *erasureLog) isFromLaterBackup(key string, current records.Record) bool {
+	stored := provenance.Decode(bulk.GetPlaintext(current))
+	followedStarts, isLogged := l.BackupErasures[stored.BackupTime]
+	mayFollowBackup := func(erasure bulk.Erasure) bool {
+		if isLogged {
+			return !slices.Contains(followedStarts, erasure.StartedAt)
+		}
+		// An overwrite states its own time instead of the backup's, and no position.
+		hasPosition := stored.BackupPosition != provenance.BackupPosition{}
+		return hasPosition || !erasure.IsFinished() || stored.BackupTime <= erasure.FinishedAt
+	}
+	return stored.BackupTime != 0 && l.Erasures.SelectKey(key).Select(mayFollowBackup).IsEmpty()
+}

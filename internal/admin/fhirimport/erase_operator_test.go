@@ -1,0 +1,344 @@
+package fhirimport
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/bulktest"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/erasure"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// chartNoteKey is no FHIR list, so only a scan finds it.
+const chartNoteKey = "Patient/0/note"
+
+// noteCluster has only the record with chartNoteKey, and an administrator's log.
+type noteCluster struct {
+	*testCluster
+	eraser *erasure.Eraser
+}
+
+func newNoteCluster(t *testing.T, clusterID string) noteCluster {
+	c := newNamedCluster(t, clusterID)
+	c.Connection.Keyring = bulktest.GenerateKeyring(t)
+	c.setRecovery(0, false)
+	return noteCluster{c, c.newEraser(filepath.Join(t.TempDir(), "erasures.json"))}
+}
+
+func (c noteCluster) editChartNote(text string) records.Record {
+	c.Memory.EditValue(chartNoteKey, false, func([]byte) []byte { return []byte(text) })
+	return c.Memory.Records[chartNoteKey]
+}
+
+func (c noteCluster) eraseChart() {
+	c.t.Helper()
+	_, err := c.eraser.Erase(c.t.Context(), erasure.Request{PatientIDs: []string{"0"}, AllowsUnknown: true})
+	requireNoError(c.t, err)
+}
+
+func (c noteCluster) exportNotes() *backup.Backup {
+	time.Sleep(time.Millisecond) // This export, like one of release 0.6.0, is ordered with an erasure by its time.
+	header := archive.Header{ClusterID: c.ClusterID, StartedAt: time.Now(), Epoch: c.Store.Map().Epoch}
+	return bulktest.BeginExport(c.Fixture, c.Cluster, header, backup.OpenBackup).Finish()
+}
+
+func (c noteCluster) restoreNotes(source *backup.Backup, sourceLogPath string) error {
+	restorer := &backup.Cluster{Cluster: c.Connection, Ledgers: c.Cluster, ErasureLogPath: c.eraser.LogPath, SourceLogPath: sourceLogPath}
+	_, err := restorer.Restore(c.t.Context(), source, backup.RestoreOptions{})
+	return err
+}
+
+// loseDisks begins the suspension of the first recovery.
+func (c noteCluster) loseDisks() {
+	clear(c.Memory.Records)
+	c.setRecovery(1, true)
+}
+
+// chooseSurvivor imitates settle.
+func (c noteCluster) chooseSurvivor(survivor records.Record) {
+	choice := wire.Version{Counter: 100, UnixNano: time.Now().UnixNano()}
+	survivor.Provenance = provenance.AppendSourceVersion(nil, choice, survivor.Version)
+	survivor.Version = choice
+	c.Memory.Records[chartNoteKey] = survivor
+}
+
+func (c noteCluster) checkChartNote(expected string) {
+	c.t.Helper()
+	if actual := string(c.Memory.Records[chartNoteKey].Value); actual != expected {
+		c.t.Errorf("the note is %q, expected %q", actual, expected)
+	}
+}
+
+func newBlindNote(text string, writtenAt time.Time) records.Record {
+	return records.Record{
+		Version:   wire.Version{Counter: 2, UnixNano: writtenAt.UnixNano()},
+		Plaintext: envelope.Plaintext{Key: chartNoteKey, Writer: "clinician", Value: []byte(text)},
+	}
+}
+
+func requireErrorNamingNote(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) || !strings.Contains(err.Error(), chartNoteKey) {
+		t.Fatalf("error = %v, expected the key %s and %q", err, chartNoteKey, expected)
+	}
+}
+
+// s3ops-3
+func TestMoveAdoptsAChartsSecondErasure(t *testing.T) {
+	source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
+	source.eraseChart()
+	source.editChartNote("erased")
+	saved := source.exportNotes()
+	firstLog, err := os.ReadFile(source.eraser.LogPath)
+	requireNoError(t, err)
+	source.eraseChart()
+	requireNoError(t, os.WriteFile(target.eraser.LogPath, firstLog, 0o600))
+	requireNoError(t, target.restoreNotes(saved, ""))
+	target.checkChartNote("erased")
+	requireNoError(t, target.restoreNotes(saved, source.eraser.LogPath))
+	target.checkChartNote("")
+}
+
+// s3ops-4
+func TestMoveNamesAValueThatOnlyTheNewClustersErasureSkips(t *testing.T) {
+	for _, isErasedInBoth := range []bool{true, false} {
+		source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
+		source.editChartNote("erased")
+		first := source.exportNotes()
+		requireNoError(t, target.restoreNotes(first, source.eraser.LogPath))
+		if isErasedInBoth {
+			source.eraseChart()
+		}
+		target.eraseChart()
+		source.editChartNote("new")
+		requireErrorNamingNote(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath), erasure.ErrUnorderedErasure)
+		requireNoError(t, target.restoreNotes(first, source.eraser.LogPath))
+		target.checkChartNote("")
+	}
+}
+
+// s3ops-7
+func TestUnrelatedClustersErasureBarsNoOwnKeyOfAChart(t *testing.T) {
+	other := newNoteCluster(t, "other")
+	other.eraseChart()
+	for _, isDeleted := range []bool{false, true} {
+		own := newNoteCluster(t, "own")
+		own.editChartNote("own")
+		saved := own.exportNotes()
+		if isDeleted {
+			own.Memory.EditValue(chartNoteKey, false, func([]byte) []byte { return nil })
+		}
+		if err := own.restoreNotes(other.exportNotes(), other.eraser.LogPath); !errors.Is(err, erasure.ErrForeignErasures) {
+			t.Errorf("deleted %t: error = %v, expected ErrForeignErasures", isDeleted, err)
+		}
+		own.loseDisks()
+		requireNoError(t, own.restoreNotes(saved, ""))
+		own.checkChartNote("own")
+	}
+}
+
+// s3ops-7
+func TestRestoreNamesAnOwnValueThatAnUnadoptedErasureSkips(t *testing.T) {
+	source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
+	requireNoError(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath))
+	target.editChartNote("own")
+	source.eraseChart()
+	if err := target.restoreNotes(source.exportNotes(), source.eraser.LogPath); !errors.Is(err, erasure.ErrUnadopted) {
+		t.Fatalf("error = %v, expected ErrUnadopted", err)
+	}
+	saved := target.exportNotes()
+	target.loseDisks()
+	requireErrorNamingNote(t, target.restoreNotes(saved, ""), erasure.ErrUnorderedErasure)
+}
+
+// s3ops-5
+func TestFailedWriteThatSettleHasChosenStaysErased(t *testing.T) {
+	for _, situation := range []string{"blind", "blind with a fast clock", "conditional"} {
+		t.Run(situation, func(t *testing.T) {
+			c := newNoteCluster(t, "own")
+			base := c.editChartNote("first")
+			saved := c.exportNotes()
+			failed := newBlindNote("failed", time.Now())
+			if situation == "conditional" {
+				failed.Version = base.Version.NextSlot()
+				failed.Version.Digest[0] = 0xff
+			} else if situation != "blind" {
+				failed = newBlindNote("failed", time.Now().Add(time.Hour))
+			}
+			c.eraseChart()
+			c.loseDisks()
+			c.chooseSurvivor(failed)
+			err := c.restoreNotes(saved, "")
+			if situation == "blind with a fast clock" {
+				requireErrorNamingNote(t, err, erasure.ErrPossiblyFailedWrite)
+				return
+			}
+			requireNoError(t, err)
+			c.checkChartNote("")
+		})
+	}
+}
+
+func TestChosenBlindWriteThatALaterBackupHasIsNewData(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	c.editChartNote("erased")
+	c.eraseChart()
+	survivor := newBlindNote("new", time.Now().Add(-time.Hour)) // The writer's clock is slow.
+	c.Memory.Records[chartNoteKey] = survivor
+	saved := c.exportNotes()
+	c.loseDisks()
+	c.chooseSurvivor(survivor)
+	requireNoError(t, c.restoreNotes(saved, ""))
+	c.checkChartNote("new")
+}
+
+// s3ops-8
+func TestDiskThatReturnsAfterARepetitionServesOnlyNewData(t *testing.T) {
+	for text, expected := range map[string]string{"erased": "", "new": "new"} {
+		c := newNoteCluster(t, "own")
+		c.editChartNote("first")
+		survivors := map[string]records.Record{"erased": c.editChartNote("erased")}
+		saved := c.exportNotes()
+		c.eraseChart()
+		survivors["new"] = c.editChartNote("new")
+		c.loseDisks()
+		requireNoError(t, c.restoreNotes(saved, ""))
+		c.chooseSurvivor(survivors[text])
+		requireNoError(t, c.restoreNotes(saved, ""))
+		c.checkChartNote(expected)
+	}
+}
+
+// s3ops-8
+func TestLaterBackupReplacesARepeatedTombstone(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	survivor := c.editChartNote("erased")
+	earlier := c.exportNotes()
+	c.eraseChart()
+	c.editChartNote("new")
+	latest := c.exportNotes()
+	c.loseDisks()
+	c.chooseSurvivor(survivor)
+	requireNoError(t, c.restoreNotes(earlier, ""))
+	c.checkChartNote("")
+	requireNoError(t, c.restoreNotes(latest, ""))
+	c.checkChartNote("new")
+}
+
+// s3ops-6
+func TestRestoreAfterLostDisksFinishesWithoutAnArchive(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	survivor := c.editChartNote("erased")
+	saved := c.exportNotes()
+	c.eraseChart()
+	c.loseDisks()
+	c.chooseSurvivor(survivor)
+	c.Connection.Archives = func() history.Client {
+		return history.Client{Agents: []cluster.Server{{ID: "repair-1", Address: "no address"}}} // Every request fails.
+	}
+	if err := c.restoreNotes(saved, ""); !errors.Is(err, erasure.ErrPendingArchives) {
+		t.Errorf("error = %v, expected ErrPendingArchives", err)
+	}
+	c.checkChartNote("")
+	if err := c.eraser.CheckArchives(t.Context()); err == nil || !strings.Contains(err.Error(), "erase repeat") {
+		t.Errorf("the status is %v, expected a request for erase repeat", err)
+	}
+	c.setRecovery(1, false)
+	_, err := c.importUnderLock(c.newImport("north", formatAllergy("a", 1, "egg"))) // The restore has released its lock.
+	requireNoError(t, err)
+}
+
+// newOversizedKeys returns keys that no list of erasures can take, even compressed.
+func newOversizedKeys() (keys []string) {
+	for range 11000 {
+		key := make([]byte, 500)
+		_, _ = rand.Read(key) // It never fails.
+		for index := range key {
+			key[index] = '#' + key[index]%92
+		}
+		keys = append(keys, string(key))
+	}
+	return keys
+}
+
+// s3ops-2
+func TestFullListOfErasuresBlocksNoRestore(t *testing.T) {
+	t.Parallel()
+	c := newNoteCluster(t, "own")
+	c.Connection.Records = limitedStore{c.Memory}
+	c.editChartNote("kept")
+	saved := c.exportNotes()
+	keys := newOversizedKeys()
+	if _, err := c.eraser.Erase(t.Context(), erasure.Request{Keys: keys, AllowsUnknown: true}); !errors.Is(err, erasure.ErrListFull) {
+		t.Errorf("error = %v, expected ErrListFull", err)
+	}
+	if statuses, err := c.eraser.ListStatuses(t.Context()); err != nil || len(statuses) > 0 {
+		t.Errorf("%d erasures are logged, error %v; expected none", len(statuses), err)
+	}
+
+	refused := bulk.Erasures{Keys: map[string]bulk.Erasure{}} // Release 0.6.0 has logged them.
+	for _, key := range keys {
+		refused.Keys[key] = bulk.Erasure{StartedAt: 1}
+	}
+	log, err := json.Marshal(map[string]any{"format": 1, "clusterId": c.ClusterID, "erasures": refused})
+	requireNoError(t, errors.Join(err, os.WriteFile(c.eraser.LogPath, log, 0o600)))
+	c.loseDisks()
+	requireNoError(t, c.restoreNotes(saved, ""))
+	c.checkChartNote("kept")
+}
+
+// limitedStore refuses a state that exceeds a cluster's size of a value.
+type limitedStore struct{ *bulktest.MemoryStore }
+
+func (s limitedStore) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	return s.UpdateWithGuard(ctx, key, change, func() error { return nil })
+}
+
+func (s limitedStore) UpdateWithGuard(
+	ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error), guard func() error,
+) (records.Record, error) {
+	return s.MemoryStore.UpdateWithGuard(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		next, err := change(current)
+		if len(next.Value) > wire.MaxValueBytes {
+			err = records.ErrValueTooLarge
+		}
+		return next, err
+	}, guard)
+}
+
+// s3ops-1
+func TestRestoreKeepsAnEarlierReleasesRevertOfARestoredValue(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	c.editChartNote("penicillin")
+	first := c.exportNotes()
+	c.loseDisks()
+	requireNoError(t, c.restoreNotes(first, ""))
+	c.setRecovery(1, false)
+	restored := c.Memory.Records[chartNoteKey]
+	forged := newBlindNote("forged", time.Now())
+	forged.Version.Sequence = restored.Version.Sequence - 1
+	c.Memory.Records[chartNoteKey] = forged
+	second := c.exportNotes()
+	_, err := c.Memory.Replace(t.Context(), forged.Version, restored.Plaintext)
+	requireNoError(t, err)
+	c.setRecovery(2, true)
+	if err := c.restoreNotes(second, ""); !errors.Is(err, backup.ErrUnknownHistory) {
+		t.Errorf("error = %v, expected ErrUnknownHistory", err)
+	}
+	c.checkChartNote("penicillin")
+}
