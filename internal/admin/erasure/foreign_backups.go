@@ -36,7 +36,7 @@ func (e *Eraser) checkForeignErasures(ctx context.Context, backup Backup, added 
 	if added.IsEmpty() {
 		return nil
 	}
-	if wasRecovered := e.Store != nil && e.Store.Map().Recovery.RecoveredEpoch != 0; !wasRecovered {
+	if !e.wasRecovered() {
 		if ownKeys, err := e.listOwnKeys(ctx, backup, added); err != nil || len(ownKeys) == 0 {
 			return err
 		}

@@ -55,7 +55,8 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 			return age.UnixNano/1000 < max(erasure.StartedAt, erasure.FinishedAt)
 		}).IsEmpty()
 		// A tombstone keeps its record's counter, so a blind write that had reached too few servers has a higher version.
-		isUnprovenChoice := current.Exists() && age != current.Version && age.Sequence == 0 && age != tombstone.Version
+		isBlindWrite := current.Exists() && age.Sequence == 0 && age != tombstone.Version
+		isUnprovenChoice := isBlindWrite && age != current.Version
 		isFailedWrite := isUnprovenChoice && isDatedEarlier && !mayBeNew
 		switch {
 		case current.Version == log.Tombstones[key]:
@@ -67,7 +68,8 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 			}
 			log.TombstoneEpochs[key] = e.getEpoch()
 		case !precedesTombstone(age, tombstone.Version) && !isFailedWrite:
-			if isUnprovenChoice {
+			// Liars can add their votes to a failed write, which a recovery then publishes without settle.
+			if isUnprovenChoice || (isBlindWrite && isDatedEarlier && e.wasRecovered()) {
 				kept.blindWrites = append(kept.blindWrites, key)
 			}
 			log.Tombstones[key] = tombstone.Version
@@ -108,6 +110,10 @@ func (e *Eraser) keepOriginalTombstone(log erasureLog, key string, original repl
 	if e.Store != nil && !e.isServed(key) {
 		log.ReplacedTombstones[key] = original
 	}
+}
+
+func (e *Eraser) wasRecovered() bool {
+	return e.Store != nil && e.Store.Map().Recovery.RecoveredEpoch != 0
 }
 
 // getEpoch returns 0 in a cluster without servers.

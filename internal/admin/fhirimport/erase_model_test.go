@@ -81,6 +81,10 @@ func (m *erasureModel) writeValue() {
 	isBlind := m.random.IntN(2) == 0
 	m.logStep("write %s to %s, blind %t", value, key, isBlind)
 	m.Memory.EditValue(key, isBlind, func([]byte) []byte { return []byte(value) })
+	if record := m.Memory.Records[key]; isBlind { // A client dates its blind writes.
+		record.Version.UnixNano = time.Now().Add(time.Millisecond).UnixNano()
+		m.Memory.Records[key] = record
+	}
 	m.writtenValues[key] = append(m.writtenValues[key], value)
 }
 

@@ -194,6 +194,18 @@ func TestFailedWriteThatSettleHasChosenStaysErased(t *testing.T) {
 	}
 }
 
+// s3ops-5
+func TestFailedWriteThatLiarsHaveVouchedForIsNamed(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	c.editChartNote("first")
+	saved := c.exportNotes()
+	failed := newBlindNote("failed", time.Now())
+	c.eraseChart()
+	c.loseDisks()
+	c.Memory.Records[chartNoteKey] = failed
+	requireErrorNamingNote(t, c.restoreNotes(saved, ""), erasure.ErrPossiblyFailedWrite)
+}
+
 func TestChosenBlindWriteThatALaterBackupHasIsNewData(t *testing.T) {
 	c := newNoteCluster(t, "own")
 	c.editChartNote("erased")
