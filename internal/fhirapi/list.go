@@ -129,6 +129,18 @@ func (l *List) assignIDs() {
 // ProvesPatient reports whether the list shows that its patient exists. If not, call chart.HasEntries for its PatientList.
 func (l *List) ProvesPatient() bool { return len(l.entries) > 0 || l.isIncomplete }
 
+// NeedsPatient reports whether only the chart's Patient can show that the list is complete, because it has neither
+// a mark nor an imported resource of its type.
+func (l *List) NeedsPatient() bool {
+	isProof := func(e *entry) bool {
+		return e.resourceType == l.name.Type && (e.resourceType == patientType || e.stored.HasSource())
+	}
+	return !l.isIncomplete && !slices.ContainsFunc(l.entries, isProof)
+}
+
+// SetIncomplete has the effect of Record.IsIncomplete.
+func (l *List) SetIncomplete() { l.isIncomplete = true }
+
 // NewUnknownPatientError returns the error for a list whose patient nothing proves.
 func NewUnknownPatientError(name ListName) error {
 	return newError(ErrUnknownPatient, "the store has no Patient/%s, so it cannot say which %s resources that patient has",

@@ -77,8 +77,11 @@ func (u *update) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	list.addReplacedVersion(current.VersionID)
 	list.preserveDuplicateID(e)
 	resource := encodeResource(e.resourceType, e.selectStoredID(), meta, e.selectUpdateTime(now), content)
+	changesNotation := fhir.ChangesOnlyNotation(e.stored.GetResource(), resource)
 	e.stored.SetResource(resource, fhir.ParseDescription(resource))
-	return list.encodeChange(e.stored)
+	value, result, err := list.encodeChange(e.stored)
+	result.ChangesNotation = changesNotation
+	return value, result, err
 }
 
 // validateChange requires that the unedited values of sent have the bytes of served.

@@ -57,6 +57,8 @@ type Write interface {
 type Result struct {
 	Resource  Resource
 	IsCreated bool
+	// ChangesNotation means that an update has changed nothing but notes, meta and the notation of a number.
+	ChangesNotation bool
 }
 
 // encodeChange returns the results of an Apply that has put stored into the Bundle of l.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
@@ -36,7 +37,7 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 	case fhirapi.InteractionCapabilities:
 		c.writeFHIR(http.StatusOK, fhirapi.EncodeCapabilities(baseURL))
 	case fhirapi.InteractionRead:
-		h.serveFromList(c, request.Target.List, func(list *fhirapi.List) ([]byte, error) {
+		h.serveFromList(c, request.Target.List, false, func(list *fhirapi.List) ([]byte, error) {
 			resource, err := list.ReadResource(request.Target)
 			if err == nil {
 				c.setResourceETag(resource)
@@ -44,7 +45,7 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 			return resource.JSON, err
 		})
 	case fhirapi.InteractionSearch:
-		h.serveFromList(c, request.Search.List, func(list *fhirapi.List) ([]byte, error) {
+		h.serveFromList(c, request.Search.List, true, func(list *fhirapi.List) ([]byte, error) {
 			return list.RunSearch(request.Search, baseURL), nil
 		})
 	default:
@@ -53,23 +54,23 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 	return nil
 }
 
-// serveFromList responds with the body that render makes of the list.
-func (h *handler) serveFromList(c *call, name fhirapi.ListName, render func(*fhirapi.List) ([]byte, error)) {
+// serveFromList responds with the body that render makes of the list. isSearch means that even a success says what the list lacks.
+func (h *handler) serveFromList(c *call, name fhirapi.ListName, isSearch bool, render func(*fhirapi.List) ([]byte, error)) {
 	memory := c.memory.NewReservation()
 	defer memory.Release()
 	list, failure := h.renderList(c, name, patientStatus{}, memory, render)
 	// A Patient is written after the rest of its chart, and removed before it. So a list
-	// is truly empty only if it has the same version before and after a read of the Patient.
-	for isProven := list.provesPatient; !isProven && (failure == nil || isResourceAbsent(name, failure)); {
+	// is complete only if it has the same version before and after a read of the Patient.
+	for isProven := !list.needsPatient; !isProven && (failure == nil && isSearch || isResourceAbsent(name, failure)); {
 		memory.Release()
 		previousVersion := list.version
-		patient, patientFailure := h.checkPatient(c, name, true)
+		patient, patientFailure := h.readPatientStatus(c, name, list.provesPatient)
 		if patientFailure != nil {
 			failure = selectPatientFailure(failure, patientFailure)
 			break
 		}
 		list, failure = h.renderList(c, name, patient, memory, render)
-		isProven = list.provesPatient || list.version == previousVersion
+		isProven = !list.needsPatient || list.version == previousVersion
 	}
 	body := list.body
 	c.holdResponse(memory, cap(body))
@@ -98,9 +99,10 @@ type renderedList struct {
 	body          []byte
 	version       maskstore.Version
 	provesPatient bool
+	needsPatient  bool
 }
 
-// renderList leaves the memory for the body, and more, in parsingMemory. patient is a result of checkPatient.
+// renderList leaves the memory for the body, and more, in parsingMemory. patient is zero, or a result of readPatientStatus.
 func (h *handler) renderList(
 	c *call, name fhirapi.ListName, patient patientStatus,
 	parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
@@ -110,12 +112,6 @@ func (h *handler) renderList(
 	record, failure := h.readRecord(c, name.Key(), memory)
 	if failure != nil && failure.Code != problemNotFound.Code {
 		return renderedList{}, failure
-	}
-	if err := patient.checkList(name, failure == nil, record.Value); err != nil {
-		if !c.allowsIncomplete() {
-			return renderedList{}, convertError(err)
-		}
-		record.isIncomplete = true
 	}
 	if memory.reservation.Amount().Bytes == 0 {
 		c.chargeBytes(len(record.Value))
@@ -128,37 +124,55 @@ func (h *handler) renderList(
 	if err != nil {
 		return renderedList{}, convertError(err)
 	}
+	rendered := renderedList{version: record.Version, provesPatient: list.ProvesPatient(), needsPatient: list.NeedsPatient()}
+	marks := provenance.Decode(envelope.Plaintext{Provenance: []byte(record.provenance)})
+	if err := patient.checkList(name, exists, rendered.needsPatient, marks); err != nil {
+		if !c.allowsIncomplete() {
+			return renderedList{}, convertError(err)
+		}
+		list.SetIncomplete()
+		record.isIncomplete, rendered.needsPatient = true, false
+	}
 	if record.isIncomplete {
 		c.response.Header().Set(incompleteHeader, "true")
 	}
-	body, err := render(list)
-	return renderedList{body, record.Version, list.ProvesPatient()}, convertError(err)
+	rendered.body, err = render(list)
+	return rendered, convertError(err)
 }
 
 // patientStatus is what a chart's Patient says about one of its lists.
 type patientStatus struct {
 	isImported bool // the Patient names the list, or its chart is erased; the list is then no answer unless it exists
-	// sourcesWithoutType is the result of fhirimport.ListSourcesWithoutType. No response may name them, because the
-	// token may lack the right to read the Patient.
-	sourcesWithoutType []string
+	// evidence is nil unless it has been read.
+	evidence *fhirimport.PatientEvidence
 }
 
-// checkList returns an error that matches fhirapi.ErrIncompleteList if the list with value is no answer.
-func (p patientStatus) checkList(name fhirapi.ListName, exists bool, value []byte) error {
+// checkList returns an error that matches fhirapi.ErrIncompleteList if the list with the provenance marks is no answer.
+// needsPatient is the result of fhirapi.List.NeedsPatient. See journal/lists-without-imported-entries.md.
+func (p patientStatus) checkList(name fhirapi.ListName, exists, needsPatient bool, marks provenance.Provenance) error {
 	switch {
-	case p.isImported && !exists:
+	case p.isImported && !exists, marks.HasMissingEntries():
 		return newMissingListError(name)
-	case len(p.sourcesWithoutType) > 0 && !chart.HasEntries(value):
-		return fmt.Errorf("%w: the imported exports do not cover this patient's %s resources; import a complete export of "+
-			"that type, or, if the source has none, run maskstore import --source NAME --empty-type %[2]s",
-			fhirapi.ErrIncompleteList, name.Type)
+	case p.evidence != nil && needsPatient:
+		if err := p.evidence.CheckList(name.Key(), marks); err != nil {
+			return fmt.Errorf("%w: %w", fhirapi.ErrIncompleteList, err)
+		}
 	}
 	return nil
 }
 
+// readPatientStatus is checkPatient with the evidence. isKnown means that the list's entries show that the patient exists.
+func (h *handler) readPatientStatus(c *call, name fhirapi.ListName, isKnown bool) (patientStatus, *problem) {
+	status, failure := h.checkPatient(c, name, true)
+	if isKnown && getOutcome(failure) == problemUnknownPatient.Code {
+		return patientStatus{evidence: &fhirimport.PatientEvidence{}}, nil
+	}
+	return status, failure
+}
+
 // checkPatient returns problemUnknownPatient unless the chart of name has a Patient resource. It discloses nothing
 // else of that resource, so it needs only the right to read the list, whose emptiness would otherwise have two meanings.
-// It sets sourcesWithoutType only if readsSources.
+// It sets the evidence only if readsSources.
 func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool) (status patientStatus, failure *problem) {
 	key := name.PatientList().Key()
 	entry := h.newAuditEntry(c, operationExists, key)
@@ -181,10 +195,11 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool
 			return err
 		case hasPatient:
 			patient := envelope.Plaintext{Value: value, Provenance: []byte(metadata.Provenance)}
-			status.sourcesWithoutType, err = fhirimport.ListSourcesWithoutType(patient, name.Type, func(key string) ([]byte, error) {
+			evidence, err := fhirimport.ReadPatientEvidence(patient, name.Type, func(key string) ([]byte, error) {
 				_, state, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
 				return state, err
 			})
+			status.evidence = &evidence
 			return err
 		case metadata.IsIncomplete: // only the entry of a Patient is written after the rest of its chart
 			return fmt.Errorf("%w: %s has no Patient, so the chart may lack other resources too", fhirapi.ErrIncompleteList, key)
@@ -199,7 +214,7 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool
 }
 
 func newMissingListError(name fhirapi.ListName) error {
-	return fmt.Errorf("%w: %s was deleted, erased or not restored; restore it, or store a Bundle under that key",
+	return fmt.Errorf("%w: %s was deleted, erased or not restored; restore it, or store a Bundle under that key without a condition",
 		fhirapi.ErrIncompleteList, name.Key())
 }
 
@@ -259,14 +274,17 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 	if isCreation {
 		patient, patientFailure = h.checkPatient(c, name, false)
 	}
-	var isUnproven, exists bool // of the last list that update has seen
+	var isUnproven, needsPatient, exists bool // of the last list that update has seen
+	var marks provenance.Provenance
 	update := func(current records.Record) (envelope.Plaintext, error) {
-		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), IsIncomplete: current.IsIncomplete(), HasTag: current.HasTag}
+		marks = provenance.Decode(envelope.Plaintext{Provenance: current.Provenance})
+		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), HasTag: current.HasTag}
+		record.IsIncomplete = current.IsIncomplete() || (record.Exists && marks.HasMissingEntries())
 		list, err := fhirapi.ParseList(name, record)
 		if err != nil {
 			return envelope.Plaintext{}, err
 		}
-		isUnproven, exists = !list.ProvesPatient(), record.Exists
+		isUnproven, needsPatient, exists = !list.ProvesPatient(), list.NeedsPatient(), record.Exists
 		if patientFailure != nil && isUnproven {
 			return envelope.Plaintext{}, patientFailure
 		}
@@ -277,12 +295,16 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 		if value, result, err = change.Apply(list, time.Now()); err == nil && value == nil {
 			err = errUnchanged
 		}
-		return envelope.Plaintext{Value: value}, err
+		next := envelope.Plaintext{Value: value}
+		if result.ChangesNotation { // Import would take that for a library's reformatting, and overwrite it.
+			next.Provenance = provenance.AddNotationEdit(current.Provenance)
+		}
+		return next, err
 	}
 	_, failure = h.writeRecord(c, write{operation: operationPatch, key: name.Key(), value: body, update: update, tag: change.Tag()})
-	if isUnproven && isResourceAbsent(name, failure) {
-		patient, patientFailure = h.checkPatient(c, name, true)
-		failure = selectPatientFailure(failure, cmp.Or(patientFailure, convertError(patient.checkList(name, exists, nil))))
+	if needsPatient && isResourceAbsent(name, failure) {
+		patient, patientFailure = h.readPatientStatus(c, name, !isUnproven)
+		failure = selectPatientFailure(failure, cmp.Or(patientFailure, convertError(patient.checkList(name, exists, true, marks))))
 	}
 	if getOutcome(failure) == problemNotModified.Code {
 		failure = nil

@@ -24,7 +24,8 @@ type readResult struct {
 	valueBytes   int  // also if Value is omitted
 	isIncomplete bool // the caller has allowed an incomplete list, and the response must say that this is one
 	listTypes    envelope.ListTypes
-	isAbsent     bool // Such a list may have been deleted. It reads as empty, because a 404 would hide its gap.
+	provenance   string // see records.Metadata
+	isAbsent     bool   // Such a list may have been deleted. It reads as empty, because a 404 would hide its gap.
 }
 
 // formatETag returns the ETag that the conditions of a write match.
@@ -70,6 +71,7 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 		record.valueBytes = metadata.ValueBytes
 		record.isIncomplete = metadata.IsIncomplete
 		record.listTypes = metadata.ListTypes
+		record.provenance = metadata.Provenance
 		record.isAbsent = !metadata.Exists
 		if !r.omitsValue {
 			record.Value = value

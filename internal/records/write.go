@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -98,8 +99,12 @@ func (w *write) applyChange(current Record) (next envelope.Plaintext, refusal js
 		next, err = change.Func(current)
 		next.Key = w.Key
 		if !w.IsBulk {
+			hasNotationEdit := provenance.Decode(envelope.Plaintext{Provenance: next.Provenance}).HasNotationEdit
 			next.Writer = w.writer
 			next.Provenance = current.Provenance
+			if hasNotationEdit { // A client can change nothing else of it.
+				next.Provenance = provenance.AddNotationEdit(current.Provenance)
+			}
 		}
 		w.updated = next
 	default:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path"
 	"reflect"
 	"sync"
 	"time"
@@ -256,6 +257,14 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			patient, err := b.ReadIfDecryptable(ctx, chart.FormatPatientKey(chart.ParsePatientID(list.Key)))
 			lookupErr = cmp.Or(lookupErr, err)
 			return !patient.Version.IsZero() && !chart.HasEntries(patient.Value)
+		},
+		MayBeOtherSourcesList: func() bool {
+			if !b.hasOtherSources {
+				return false
+			}
+			patient, err := b.ReadIfDecryptable(ctx, chart.FormatPatientKey(chart.ParsePatientID(list.Key)))
+			lookupErr = cmp.Or(lookupErr, err)
+			return chart.HasListType(envelope.FindListTypes(patient.Provenance), path.Base(list.Key))
 		},
 		IsSlotUnused: func(slot wire.Version) bool {
 			isUnused, err := b.Records.IsSlotUnused(ctx, list.Key, slot)

@@ -1,6 +1,7 @@
 package fhirimport
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/slowtest"
@@ -21,6 +23,9 @@ type truePatient struct {
 	createdDay int
 	joinedDay  [2]int // of each Group
 	allergyDay int    // of the one allergy, to latex, or 0
+	leftDay    int    // on which it leaves every Group, or 0
+	isRedacted bool   // a Group's later exports still have a Patient without content
+	hadAllergy bool   // the cluster has had the allergy
 }
 
 // modelRequest is a request to that server.
@@ -90,6 +95,12 @@ func (m *answerModel) exportRequest(request modelRequest) testImport {
 		if joinedDay > request.day {
 			continue
 		}
+		if request.group != 0 && patient.leftDay != 0 && patient.leftDay <= request.day {
+			if patient.isRedacted && request.hasType(patientType) {
+				lines = append(lines, formatRedactedPatient(id))
+			}
+			continue
+		}
 		isNew := joinedDay > request.sinceDay
 		if request.hasType(patientType) && (isNew || m.random.IntN(4) == 0) {
 			line := formatPatient(id, fmt.Sprint("Name", id), 1940+id)
@@ -114,23 +125,47 @@ func (m *answerModel) exportRequest(request modelRequest) testImport {
 	return next
 }
 
-// readsAsEmpty reports whether the FHIR API would answer that the patient with id has no allergies.
+// readsAsEmpty reports whether the FHIR API would answer that the patient with id has no imported allergies.
 func (m *answerModel) readsAsEmpty(id int) bool {
 	patient, err := m.Records.Read(m.t.Context(), formatListKey(id, patientType))
 	requireNoError(m.t, err)
 	list, err := m.Records.Read(m.t.Context(), formatKey(id))
 	requireNoError(m.t, err)
-	if !chart.HasEntries(patient.Value) || chart.HasEntries(list.Value) || list.IsIncomplete() {
+	isKnown := chart.HasEntries(patient.Value) || chart.HasEntries(list.Value)
+	if !isKnown || m.hasImportedAllergy(id) || list.IsIncomplete() {
 		return false
 	}
-	return len(m.listSourcesWithoutAllergies(id)) == 0
+	return m.readAllergyEvidence(id).CheckList(formatKey(id), provenance.Decode(list.Plaintext)) == nil
+}
+
+func (m *answerModel) hasImportedAllergy(id int) bool {
+	return slices.Contains(m.ListCodes(formatKey(id)), "latex")
+}
+
+// addClientEntry gives a chart that has its imported allergy a client's allergy, or a client's copy of its Patient.
+func (m *answerModel) addClientEntry() {
+	id := m.random.IntN(len(m.patients))
+	key, resource := formatKey(id), formatAllergy("own", id, "egg")
+	if m.random.IntN(2) == 0 {
+		key, resource = formatListKey(id, patientType), formatPatient(id, fmt.Sprint("Name", id), 1940+id)
+	}
+	if !m.hasImportedAllergy(id) || len(m.ListCodes(formatListKey(id, patientType))) == 0 {
+		return
+	}
+	m.history = append(m.history, "a client adds an entry to "+key)
+	m.Memory.EditValue(key, false, func(value []byte) []byte {
+		entry := fmt.Sprintf(`"entry":[{"fullUrl":"urn:client:%d","resource":%s},`, len(m.history), resource)
+		return bytes.Replace(value, []byte(`"entry":[`), []byte(entry), 1)
+	})
 }
 
 // checkAnswers fails if a patient reads as having no allergies despite one that is as old as the patient, or as currentDay.
 func (m *answerModel) checkAnswers(currentDay int) {
 	for id, patient := range m.patients {
 		isDue := patient.allergyDay != 0 && patient.allergyDay <= max(patient.createdDay, currentDay)
-		if isDue && m.readsAsEmpty(id) {
+		m.patients[id].hadAllergy = patient.hadAllergy || m.hasImportedAllergy(id)
+		// TestFormerMemberWithoutAnImportedListHasNoEmptyAnswer has the other former members.
+		if isDue && (patient.leftDay == 0 || patient.hadAllergy) && m.readsAsEmpty(id) {
 			m.t.Fatalf("patient %d, %+v, reads as having no allergies after\n%s", id, patient, strings.Join(m.history, "\n"))
 		}
 	}
@@ -166,16 +201,38 @@ func TestNoSequenceOfExportsGivesAFalseEmptyAnswer(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runAnswerModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)))
+			runAnswerModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)), false)
 		})
 	}
 }
 
-func runAnswerModel(c *testCluster, random *rand.Rand) {
+// s3client-9, s3client-11, s3client-12, s3client-16
+func TestNoDepartureFromAGroupGivesAFalseEmptyAnswer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/8; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runAnswerModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)), true)
+		})
+	}
+}
+
+// runAnswerModel also lets patients leave their Group, and clients add entries, if hasDepartures.
+func runAnswerModel(c *testCluster, random *rand.Rand, hasDepartures bool) {
 	m := newAnswerModel(c, random)
 	group, changesScope := random.IntN(2), random.IntN(2) == 0
+	if hasDepartures {
+		group = 1
+		for id, patient := range m.patients {
+			m.patients[id].leftDay, m.patients[id].isRedacted = patient.joinedDay[0]+2+random.IntN(8), random.IntN(3) == 0
+		}
+	}
 	allergyDays := map[string]int{} // by run ID, of the finished exports of all allergies that were not undone
 	for day := 1; day <= answerModelDayCount; day++ {
+		if hasDepartures {
+			m.addClientEntry()
+		}
 		request := m.drawRequest(day, group, changesScope)
 		if random.IntN(6) == 0 {
 			c.limitWrites(random.IntN(30))

@@ -102,7 +102,7 @@ func (r *importRun) hasWholeType(resourceType string, chain proof) bool {
 		return false
 	case len(requestedTypes) > 0:
 		return slices.Contains(requestedTypes, resourceType)
-	case r.plan.Types[resourceType]:
+	case r.plan.ExportedTypes[resourceType]:
 		return true
 	case r.options.Request != nil: // A complete export that lacks another type has had a _type after all.
 		return len(r.result.OtherTypes) == 0

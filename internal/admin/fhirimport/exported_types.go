@@ -1,6 +1,8 @@
 package fhirimport
 
 import (
+	"fmt"
+	"path"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -11,17 +13,41 @@ import (
 
 // This file tells a reader whether an empty list is an answer. See journal/exported-types.md.
 
-// ListSourcesWithoutType returns nil if an empty list of resourceType is an answer for patient, a chart's Patient list:
-// a source of its entries exports that type, and each that does has covered the patient. Otherwise it returns sources
-// that have not. readValue returns the value of a record, which is empty if that is absent.
-func ListSourcesWithoutType(
+// PatientEvidence is what the sources of a chart's Patient have proven about one type.
+type PatientEvidence struct {
+	// SourcesWithoutType is nil if the Patient has no source, or if one exports the type and each that does has covered
+	// the patient. Otherwise it has sources that have not.
+	SourcesWithoutType []string
+	// IsStated means that a source still has the patient, so that the entries which import has removed no longer exist.
+	IsStated bool
+}
+
+// CheckList returns an error unless the list with key and the provenance marks is an answer, although it has no
+// imported resource. The error names no source, because the reader may lack the right to read the Patient.
+func (e PatientEvidence) CheckList(key string, marks provenance.Provenance) error {
+	switch {
+	case len(e.SourcesWithoutType) > 0:
+		return fmt.Errorf("the imported exports do not cover this patient's %s resources; import a complete export of "+
+			"that type, or, if the source has none, run maskstore import --source NAME --empty-type %[1]s", path.Base(key))
+	case marks.HasImportedWrite() && !e.IsStated:
+		return fmt.Errorf("%s has lost its imported entries, and no source is known to still have the patient; "+
+			"import a complete export with the Patients, or review the list and store it without a condition", key)
+	}
+	return nil
+}
+
+// ReadPatientEvidence returns the evidence of patient, a chart's Patient list, for resourceType. readValue returns the
+// value of a record, which is empty if that is absent.
+func ReadPatientEvidence(
 	patient envelope.Plaintext, resourceType string, readValue func(key string) ([]byte, error),
-) (sources []string, err error) {
+) (result PatientEvidence, err error) {
 	bundle := fhir.ParseBundle(patient.Value)
 	if bundle == nil {
-		return nil, nil
+		return result, nil
 	}
 	marks := provenance.Decode(patient)
+	var sources []string
+	isStated := !envelope.HasIncompleteMark(patient.Provenance)
 	isProven := false
 	for _, entry := range bundle.Entries {
 		source := entry.GetSourceName()
@@ -30,12 +56,12 @@ func ListSourcesWithoutType(
 		}
 		record := envelope.Plaintext{Key: formatSourceKey(source)}
 		if record.Value, err = readValue(record.Key); err != nil {
-			return nil, err
+			return result, err
 		}
 		var state sourceState
 		if len(record.Value) > 0 {
 			if state, _, err = bulk.DecodeState[sourceState](record); err != nil {
-				return nil, err
+				return result, err
 			}
 		}
 		parts := state.listEvidence()
@@ -46,15 +72,37 @@ func ListSourcesWithoutType(
 		}
 		for _, arrival := range listPossibleArrivals(parts, marks, source) {
 			if !coversPatient(proofs, arrival, fhir.FindLastUpdated(entry.GetResource())) {
-				return []string{source}, nil
+				return PatientEvidence{SourcesWithoutType: []string{source}}, nil
 			}
+			isStated = isStated && isKnownMember(proofs, selectProofs(parts, "Patient"), arrival)
 		}
 		isProven = true
 	}
 	if isProven {
-		return nil, nil
+		return PatientEvidence{IsStated: isStated}, nil
 	}
-	return sources, nil
+	return PatientEvidence{SourcesWithoutType: sources}, nil
+}
+
+// isKnownMember reports whether a patient was still in the scope of the newest complete export of proofs, which are of
+// one type. That export omits the resources of a Group's former members, whom only one of patientProofs removes.
+func isKnownMember(proofs, patientProofs []proof, arrival provenance.Arrival) bool {
+	newest, _ := chainProofs(proofs)
+	if newest.ScopeHash == serverScope {
+		return true
+	}
+	// A run removes Patients before it changes any other list.
+	isPending := func(p proof) bool { return !p.IsFinished && p.End.RunNumber != newest.Complete.RunNumber }
+	members, _ := chainProofs(slices.DeleteFunc(patientProofs, isPending))
+	known := proofEnd{Time: arrival.Time, RunNumber: arrival.RunNumber}
+	if members.ScopeHash == newest.ScopeHash {
+		known = known.merge(members.Complete)
+	}
+	removal := provenance.Arrival{Time: newest.Complete.Time, RunNumber: newest.Complete.RunNumber}
+	if newest.Complete.UndatedRun == removal.RunNumber {
+		removal.Time = 0
+	}
+	return known.follows(removal)
 }
 
 // listPossibleArrivals returns the arrival in marks, the provenance of a Patient list. Without one, the patient may have

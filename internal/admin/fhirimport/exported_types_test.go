@@ -13,8 +13,8 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// listSourcesWithoutAllergies returns the result of ListSourcesWithoutType for the chart with chartID.
-func (c *testCluster) listSourcesWithoutAllergies(chartID int) []string {
+// readAllergyEvidence returns the result of ReadPatientEvidence for the chart with chartID.
+func (c *testCluster) readAllergyEvidence(chartID int) PatientEvidence {
 	c.t.Helper()
 	readValue := func(key string) ([]byte, error) {
 		record, err := c.Records.Read(c.t.Context(), key)
@@ -22,9 +22,13 @@ func (c *testCluster) listSourcesWithoutAllergies(chartID int) []string {
 	}
 	patient, err := c.Records.Read(c.t.Context(), formatListKey(chartID, patientType))
 	requireNoError(c.t, err)
-	sources, err := ListSourcesWithoutType(patient.Plaintext, allergyType, readValue)
+	evidence, err := ReadPatientEvidence(patient.Plaintext, allergyType, readValue)
 	requireNoError(c.t, err)
-	return sources
+	return evidence
+}
+
+func (c *testCluster) listSourcesWithoutAllergies(chartID int) []string {
+	return c.readAllergyEvidence(chartID).SourcesWithoutType
 }
 
 // checkExported checks whether an empty allergy list is an answer for patient 0.

@@ -7,16 +7,19 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
 )
 
-// This file finds the patients who join a Group in an export that may lack their earlier resources.
+// This file finds the patients who join a Group, or return after an omission, in an export that may lack their earlier resources.
 
 // groupMembers is what one command knows about the Group of its export. bindingStage.stageMutex guards it.
 type groupMembers struct {
-	claims  map[chartPatient]bool // of the export; true if the patient was bound before
-	removed map[chartPatient]bool // the patients whose Patient resources the source has removed
+	// isWholeServer means that the export has no Group. It then has the history of each patient who was never omitted.
+	isWholeServer bool
+	claims        map[chartPatient]bool // of the export; true if the patient was bound before
+	removed       map[chartPatient]bool // the patients whose Patient resources the source has removed
 	// chartsWithResources has the IDs of the charts in which the source has a resource. It is nil if the source exports Patients.
 	chartsWithResources map[string]bool
 	newPatients         map[fhir.SourcePatient]bool
@@ -29,17 +32,23 @@ type chartPatient struct {
 	chartID string
 }
 
-// newGroupMembers returns nil unless the command imports an export of a Group that can add members, and accepts no gap.
+// newGroupMembers returns nil unless the command imports an export with a request that can add members, and accepts no gap.
 func (r *importRun) newGroupMembers() *groupMembers {
 	request := r.options.Request
 	imported := r.state.getCoverage(r.state.Runs)
-	if request == nil || !request.SelectsGroup() || r.options.AllowsGap || (r.plan.Options.IsComplete && imported["Patient"] == nil) {
+	if request == nil || r.options.AllowsGap || (r.plan.Options.IsComplete && imported["Patient"] == nil) {
 		return nil
 	}
 	types := slices.AppendSeq(r.listCoveredTypes(imported), maps.Keys(imported))
 	slices.Sort(types)
+	types = slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
+		return !fhir.MayHavePatient(resourceType) || resourceType == "Patient" || r.hasHistory(resourceType)
+	})
+	if len(types) == 0 {
+		return nil
+	}
 	var chartsWithResources map[string]bool
-	if imported["Patient"] == nil {
+	if imported["Patient"] == nil && request.SelectsGroup() {
 		chartsWithResources = map[string]bool{}
 	}
 	return &groupMembers{
@@ -47,9 +56,8 @@ func (r *importRun) newGroupMembers() *groupMembers {
 		claims:              map[chartPatient]bool{},
 		removed:             map[chartPatient]bool{},
 		newPatients:         map[fhir.SourcePatient]bool{},
-		types: slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
-			return !fhir.MayHavePatient(resourceType) || resourceType == "Patient" || r.hasHistory(resourceType)
-		}),
+		types:               types,
+		isWholeServer:       !request.SelectsGroup(),
 	}
 }
 
@@ -84,7 +92,7 @@ func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
 		return
 	}
 	for name, row := range ledger.Rows {
-		if row.IsRemovedAtSource() {
+		if row.State.Presence == order.Omitted || (row.IsRemovedAtSource() && !s.group.isWholeServer) {
 			sourceID := fhir.Reference{Name: name}.GetID()
 			s.group.removed[chartPatient{fhir.HashPatientID(sourceID), chart.ParsePatientID(key)}] = true
 		}
@@ -98,7 +106,7 @@ func (s *bindingStage) findNewMembers() {
 	}
 	for claim, wasBound := range s.group.claims {
 		mayHaveLeft := s.group.chartsWithResources != nil && !s.group.chartsWithResources[claim.chartID]
-		if !wasBound || s.group.removed[claim] || mayHaveLeft {
+		if (!wasBound && !s.group.isWholeServer) || s.group.removed[claim] || mayHaveLeft {
 			s.group.newPatients[claim.patient] = true
 			s.addShard(&s.gapShards, plan.GetPatientShard(claim.patient))
 		}

@@ -48,6 +48,7 @@ type importRun struct {
 	previousBaseURL   string // of the registeredSource
 	definesPatientIDs bool   // of the registeredSource
 	wasUnregistered   bool   // the registry lacked the source when registerSource last read it
+	hasOtherSources   bool   // in the registry
 	hasBegunWriting   bool   // updateSource has been called
 	needsFence        bool   // an earlier command may still write shards
 	hasRestoredLists  bool   // so the import visits every list of the ledger

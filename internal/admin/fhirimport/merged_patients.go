@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
@@ -72,16 +73,29 @@ func (r *importRun) visitMergedCharts(
 	ctx context.Context, conflict merge.Conflict, visit func(chartID string, linking fhir.SourcePatient) error,
 ) error {
 	var chartIDs []string
+	addBoundCharts := func(patient fhir.SourcePatient, listCharts func(identity.State) []string) error {
+		shard, _, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, plan.GetPatientShard(patient)))
+		chartIDs = append(chartIDs, listCharts(shard.Bindings[patient].State)...)
+		return err
+	}
 	baseURL := cmp.Or(r.plan.Options.BaseURL, r.plan.Export.BaseURL, r.previousBaseURL)
 	for _, reference := range conflict.ListLinks() {
 		chartIDs = append(chartIDs, chart.ParsePatientID(conflict.Key), fhir.ParseChartReference(reference, baseURL))
 		if sourceID := fhir.ParseUnmappedPatient(reference, r.source.Name); sourceID != "" {
-			patient := fhir.HashPatientID(sourceID)
-			shard, _, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, plan.GetPatientShard(patient)))
-			if err != nil {
+			if err := addBoundCharts(fhir.HashPatientID(sourceID), identity.State.ListCharts); err != nil {
 				return err
 			}
-			chartIDs = append(chartIDs, shard.Bindings[patient].ListCharts()...)
+		}
+	}
+	for _, chartID := range mergeKeys(chartIDs, nil) { // A link names the chart that its patient had then.
+		charts, _, err := bulk.ReadState[chartShard](ctx, r.store, formatChartShardKey(plan.GetShard(chartID)))
+		for _, member := range charts.Charts[chartID].Members {
+			if err == nil && member.IsFormer && member.Source == r.source.Name {
+				err = addBoundCharts(member.Patient, identity.State.ListHeldCharts)
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	linking := fhir.HashPatientID(fhir.Reference{Name: fhir.Name(conflict.Resource)}.GetID())

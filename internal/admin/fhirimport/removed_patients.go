@@ -34,7 +34,7 @@ func (b *batch) selectRemovedPatients() (selected []*listUpdate) {
 		}
 		isKept := next.KeepsRemovedPatient()
 		// An interrupted command may have removed the entry without storing that in the ledger.
-		isRemoved := list.ledger.KeepsRemovedPatient() && !next.HasResources()
+		isRemoved := list.ledger.KeepsRemovedPatient() && !next.StatesPatient()
 		switch {
 		case !list.result.OnlyRemovesEntries() && (!isKept && !isRemoved || len(list.result.EntryChanges) > 0):
 		case !b.options.IsDryRun:

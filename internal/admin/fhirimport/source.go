@@ -56,7 +56,7 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 			index = len(state.Sources)
 			state.Sources = append(state.Sources, registeredSource{Name: name, DefinesPatientIDs: index == 0, OwnsLegacyLists: !declaresPatientIDs})
 		}
-		r.wasUnregistered = isNew
+		r.wasUnregistered, r.hasOtherSources = isNew, len(state.Sources) > 1
 		source := state.Sources[index]
 		refusal = r.checkSite(source)
 		switch {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -66,9 +65,9 @@ func (r *reader) addUnsupportedTypes(outcome rawjson.Object) {
 		if r.export.UnsupportedTypes == nil {
 			r.export.UnsupportedTypes = map[string]bool{}
 		}
-		for word := range strings.FieldsFuncSeq(string(issue), func(character rune) bool { return !unicode.IsLetter(character) }) {
-			if slices.Contains(chart.ResourceTypes, word) {
-				r.export.UnsupportedTypes[word] = true
+		for _, resourceType := range chart.ResourceTypes { // An escape of JSON or of a URL can put a letter before it.
+			if strings.Contains(string(issue), resourceType) {
+				r.export.UnsupportedTypes[resourceType] = true
 			}
 		}
 	}

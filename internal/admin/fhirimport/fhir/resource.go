@@ -199,6 +199,11 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 	if resource.Keys, resource.Patients, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
 		return Resource{}, err
 	}
+	if resourceType == patientType && options.PatientMap != nil && options.BaseURL == "" {
+		if err := checkRelativeLinks(line); err != nil {
+			return Resource{}, err
+		}
+	}
 	if resourceType == patientType && options.PatientMap.IsDuplicate(id) {
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
@@ -214,6 +219,17 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 		_, resource.Digest, err = canonicalizeResource(resource.Text)
 	}
 	return resource, err
+}
+
+// checkRelativeLinks refuses an absolute link to a merged patient, whose ID a patient map would leave unchanged.
+func checkRelativeLinks(patient []byte) error {
+	for _, reference := range ListMergedPatients(patient) {
+		if target := ParseReference(reference); target.isPatient() && target.BaseURL != "" {
+			return fmt.Errorf("a link to a merged patient has the base URL %.128q, so the patient map may not apply to it; "+
+				"pass the exporting server's with --base-url", target.BaseURL)
+		}
+	}
+	return nil
 }
 
 // FindLastUpdated returns meta.lastUpdated of resource in Unix microseconds, or 0 if it has no valid one.

@@ -102,6 +102,8 @@ type Input struct {
 	KeepsRemovedPatient func() bool
 	// HasRemovedPatient reports whether the Patient list of the list's chart has lost its last entry. It may be nil.
 	HasRemovedPatient func() bool
+	// MayBeOtherSourcesList reports whether the cluster has another source, and the chart's Patient names the list. It may be nil.
+	MayBeOtherSourcesList func() bool
 }
 
 // Action is what a merge does to an entry.
@@ -290,6 +292,9 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	if m.result.IsChanged {
 		record = envelope.Plaintext{Value: m.encodeBundle()}
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
+	}
+	if !record.Deleted {
+		m.updateMissingEntries()
 	}
 	m.recordArrival(recoveredBases)
 	m.provenance.SetMark(m.Name, intent.WriteID)

@@ -1,17 +1,31 @@
 package merge
 
 import (
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/chart"
 )
 
-// This file handles a chart that keeps an edited Patient after its source has removed that patient.
+// This file handles a chart that keeps a Patient after its source has removed or withheld that patient.
 // The FHIR API would take the lists that the source has emptied for true ones. See journal/removed-patients.md.
 
-// KeepsRemovedPatient reports whether the source has no Patient for this list, but the list still has one of its entries.
+// KeepsRemovedPatient reports whether the source may no longer have a Patient for this list, but the list still has one of its entries.
 func (l Ledger) KeepsRemovedPatient() bool {
 	for _, row := range l.Rows {
 		if !row.GetBase().IsZero() || (row.Edit != nil && !row.Edit.IsZero()) {
-			return !l.HasResources()
+			return !l.StatesPatient()
+		}
+	}
+	return false
+}
+
+// StatesPatient reports whether the list, a chart's Patient, has a row whose newest state is certainly a whole resource.
+func (l Ledger) StatesPatient() bool {
+	isWithdrawal := func(statement Statement) bool { return statement.State.Presence != order.Present }
+	for _, row := range l.Rows {
+		if !slices.ContainsFunc(row.ListStatements(), isWithdrawal) {
+			return true
 		}
 	}
 	return false

@@ -66,6 +66,8 @@ type Plan struct {
 	CompleteTypes map[string]bool
 	// Types are those of which the export may change a resource.
 	Types map[string]bool
+	// ExportedTypes are those of Types that the server has evidently exported, which a deletion does not show.
+	ExportedTypes map[string]bool
 	// NamesPatients means that a resource has a patient, even if no list takes that resource.
 	NamesPatients bool
 	// Shards has the shard of every list that VisitLists visits.
@@ -90,6 +92,7 @@ func NewPlan(options Options) *Plan {
 	bufferBytes := cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)
 	return &Plan{
 		Types:          map[string]bool{},
+		ExportedTypes:  map[string]bool{},
 		Options:        options,
 		fileTimes:      map[string]int64{},
 		statedLinks:    map[string]map[fhir.Name][]string{},
@@ -131,14 +134,14 @@ func (p *Plan) addCompleteTypes() {
 	for _, resourceType := range completeTypes {
 		if !fhir.Name(resourceType).IsMedication() { // only a deletion removes a Medication
 			p.CompleteTypes[resourceType] = true
-			p.Types[resourceType] = true
+			p.Types[resourceType], p.ExportedTypes[resourceType] = true, true
 		}
 	}
 }
 
-// MayOmitType reports whether the export has no line of resourceType, and the server has not supported all of the request.
+// MayOmitType reports whether the export has no resource of resourceType, and the server has not supported all of the request.
 func (p *Plan) MayOmitType(resourceType string) bool {
-	return p.Export.UnsupportedTypes != nil && !p.Types[resourceType]
+	return p.Export.UnsupportedTypes != nil && !p.ExportedTypes[resourceType]
 }
 
 // HasFiles is also true for a manifest that lists no file, as that of an incremental export without changes.
@@ -176,6 +179,9 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 	named.state.Export.ModifiedAt = resource.ModifiedAt
 	if resource.Text == nil || len(resource.Keys) > 0 || fhir.MayBeListed(resource.Name.GetType()) {
 		p.Types[resource.Name.GetType()] = true
+		if resource.Text != nil {
+			p.ExportedTypes[resource.Name.GetType()] = true
+		}
 	}
 	switch {
 	case resource.Text == nil:
