@@ -9,6 +9,7 @@
 - The plan takes the links from the export's lines, before anything decides whether a list takes them. A redacted, blocked, outdated or `same_as` `Patient` therefore counts.
 - `checkMergedPatients` carries each open conflict into the next ledger. An accepted one ends with its link, so that a second merge is a new conflict.
 - A link to a patient that the map lacks leads to that patient's bound chart. A chart that has never had a patient gets no marks.
+- A link names the chart that its patient had then. So the present charts of both charts' former patients are marked too.
 - The marks precede the merges of an import or an undo. They are in the `MarkedKeys` of the source's patient in that chart, or else of the patient that has the link. So they are [tracked after a restore](untracked-marks.md), and no format changes.
 - Every command visits every open conflict, and afterwards clears each mark that it has not renewed.
 

@@ -74,7 +74,7 @@ func (e *entry) rankDeath() int {
 	switch {
 	case e.members.GetString("deceasedDateTime") != "":
 		return 2
-	case e.members.GetValue("deceasedBoolean").Kind() == 't', e.members.FindMember("_deceasedDateTime") >= 0:
+	case fhir.ReportsDeath(e.members):
 		return 1
 	}
 	return 0

@@ -193,3 +193,67 @@ func TestMarksOfAMergeFollowAPatientIntoAnotherChart(t *testing.T) {
 		c.checkMark(formatKey(2), true)
 	}
 }
+
+// s3client-18
+func TestChartHasTheDeathThatADuplicateReports(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"A", "Other"} {
+		c := newMemoryCluster(t)
+		alive := formatPatient(8, name, 1940)
+		deceased := `{"deceasedBoolean":true,` + alive[1:]
+		for index, duplicate := range []string{deceased, deceased, alive, deceased} {
+			code := fmt.Sprint("latex", index)
+			next := c.newImport("north", formatPatient(7, "A", 1940), duplicate, formatAllergy("a", 8, code)).markComplete()
+			c.checkConflicts(c.addPatientMap(next, "7,0,", "8,0,7"))
+			c.checkCodes(formatKey(0), code)
+			patient, err := c.Records.Read(t.Context(), formatListKey(0, patientType))
+			requireNoError(t, err)
+			if actual, expected := strings.Contains(string(patient.Value), "deceased"), duplicate == deceased; actual != expected {
+				t.Errorf("after import %d with the name %s, the chart reports a death: %t, expected %t", index, name, actual, expected)
+			}
+		}
+		if name == "A" { // Otherwise the chart has two names, and a further source needs a confirmation.
+			c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940), formatAllergy("b", 0, "soy")).sharePatientIDs())
+		}
+	}
+}
+
+// s3client-20
+func TestReferenceToABlockedPatientNamesNoChart(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatPatient(1, "B", 1950)))
+	allergy := `{"asserter":{"reference":"Patient/8"},` + formatAllergy("a", 7, "latex")[1:]
+	next := c.newImport("south", formatPatient(7, "A", 1940), formatPatient(8, "C", 1960), allergy)
+	_, _, err := c.runImport(t.Context(), c.addPatientMap(next, "7,0", "8,1"))
+	requireNoError(t, err)
+	c.checkCodes(formatKey(0), "latex")
+	list, err := c.Records.Read(t.Context(), formatKey(0))
+	requireNoError(t, err)
+	knownbug.ExpectFailure(t, "s3client-20", "another person's chart", func(t *testing.T) {
+		if strings.Contains(string(list.Value), `"Patient/1"`) {
+			t.Error("the asserter names another person's chart")
+		}
+	})
+}
+
+// s3client-7
+func TestAppendedNoteMergesWithTheSourcesNewLabels(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	formatVersion := func(label, code string) string {
+		const format = `{"resourceType":"AllergyIntolerance","id":"a","meta":{"source":%q},"patient":{"reference":"Patient/0"},"code":%q}`
+		return fmt.Sprintf(format, label, code)
+	}
+	c.checkConflicts(c.newImport("north", formatVersion("#1", "latex")))
+	c.Memory.EditValue(formatKey(0), false, func(value []byte) []byte { // as an update of the FHIR API does
+		return []byte(strings.Replace(string(value), `"#1"}`, `"#1","lastUpdated":"2026-02-01T00:00:00Z"},"note":[{"text":"rash"}]`, 1))
+	})
+	_, conflicts, err := c.runImport(t.Context(), c.newImport("north", formatVersion("#2", "soy")))
+	requireNoError(t, err)
+	knownbug.ExpectFailure(t, "s3client-7", "both-changed", func(t *testing.T) {
+		if len(conflicts) > 0 {
+			t.Errorf("the conflicts are %v, expected none", conflicts)
+		}
+	})
+}

@@ -108,3 +108,9 @@ func ListMergedPatients(patient []byte) (references []string) {
 	}
 	return references
 }
+
+// ReportsDeath reports whether the Patient with members says that the patient has died.
+func ReportsDeath(members rawjson.Object) bool {
+	hasDate := members.GetString("deceasedDateTime") != "" || members.FindMember("_deceasedDateTime") >= 0
+	return hasDate || members.GetValue("deceasedBoolean").Kind() == 't'
+}

@@ -11,7 +11,7 @@ import (
 // addClaims adds the claim of each patient of resource to its chart.
 func (p *Plan) addClaims(resource fhir.Resource) error {
 	if sourceID, isPatient := strings.CutPrefix(string(resource.Name), "Patient/"); isPatient && resource.Text != nil {
-		// No list has a duplicate's Patient and nothing compares it, but the chart now belongs to somebody.
+		// Nothing compares a duplicate's Patient, but the chart now belongs to somebody.
 		patient := fhir.HashPatientID(sourceID)
 		if p.Options.PatientMap.IsDuplicate(sourceID) {
 			claim := p.FindMappedClaim(patient, sourceID)
