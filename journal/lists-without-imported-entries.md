@@ -25,6 +25,8 @@ The flag is a mark with the name `\xfemissing-entries`, which every release keep
 **Cost.** A search of a list with only clients' entries takes the reads of an empty one: the `Patient`, its sources' states and the list again. In a cluster with several sources, import reads the `Patient` before it creates a list. Neither time was measured.
 If clients keep the `Patient` and a source without Patients removes a list's last entry, searches fail until somebody stores the list. So do those of a clients' list after the undo of the chart's only source.
 
+**What failed.** The reader first repeated its reads until the list's version was stable, as for an empty list. A list that clients kept editing was then never served. It now repeats them only after a write of import.
+
 **Limits.** An imported entry that an operator has kept after its patient's removal still proves its list. Outside a `Group`, a complete export of one type is believed, even if the server hides patients.
 
 **Test.** `TestNoDepartureFromAGroupGivesAFalseEmptyAnswer` adds departures, redactions and clients' entries to the model of [exported types](exported-types.md).

@@ -63,14 +63,16 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, isSearch bool, r
 	// is complete only if it has the same version before and after a read of the Patient.
 	for isProven := !list.needsPatient; !isProven && (failure == nil && isSearch || isResourceAbsent(name, failure)); {
 		memory.Release()
-		previousVersion := list.version
+		previous := list
 		patient, patientFailure := h.readPatientStatus(c, name, list.provesPatient)
 		if patientFailure != nil {
 			failure = selectPatientFailure(failure, patientFailure)
 			break
 		}
 		list, failure = h.renderList(c, name, patient, memory, render)
-		isProven = !list.needsPatient || list.version == previousVersion
+		// Clients' edits must not repeat the loop, because a busy list would never be served.
+		hasOnlyClientEdits := list.provesPatient && list.marks.HasSameImports(previous.marks)
+		isProven = !list.needsPatient || list.version == previous.version || hasOnlyClientEdits
 	}
 	body := list.body
 	c.holdResponse(memory, cap(body))
@@ -98,6 +100,7 @@ func selectPatientFailure(absence, patientFailure *problem) *problem {
 type renderedList struct {
 	body          []byte
 	version       maskstore.Version
+	marks         provenance.Provenance
 	provesPatient bool
 	needsPatient  bool
 }
@@ -125,8 +128,8 @@ func (h *handler) renderList(
 		return renderedList{}, convertError(err)
 	}
 	rendered := renderedList{version: record.Version, provesPatient: list.ProvesPatient(), needsPatient: list.NeedsPatient()}
-	marks := provenance.Decode(envelope.Plaintext{Provenance: []byte(record.provenance)})
-	if err := patient.checkList(name, exists, rendered.needsPatient, marks); err != nil {
+	rendered.marks = provenance.Decode(envelope.Plaintext{Provenance: []byte(record.provenance)})
+	if err := patient.checkList(name, exists, rendered.needsPatient, rendered.marks); err != nil {
 		if !c.allowsIncomplete() {
 			return renderedList{}, convertError(err)
 		}

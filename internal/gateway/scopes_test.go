@@ -110,8 +110,8 @@ var routeCases = []routeCase{
 			return fmt.Sprintf(`{"keys":["%s","%s"]}`, key, strings.ReplaceAll(key, "/", `\u002f`))
 		},
 	},
-	{pattern: fhirPattern, method: http.MethodGet, listTargets: listFHIRReadPaths},
-	{pattern: fhirPattern, method: http.MethodHead, listTargets: listFHIRReadPaths},
+	{pattern: fhirPattern, method: http.MethodGet, listTargets: listFHIRReadPaths, checksPatient: true},
+	{pattern: fhirPattern, method: http.MethodHead, listTargets: listFHIRReadPaths, checksPatient: true},
 	newFHIRWriteCase(http.MethodPost),
 	newFHIRWriteCase(http.MethodPut),
 }

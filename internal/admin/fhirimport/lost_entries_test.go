@@ -257,3 +257,19 @@ func TestAppendedNoteMergesWithTheSourcesNewLabels(t *testing.T) {
 		}
 	})
 }
+
+// s3client-22
+func TestManyAppendedNotesMergeWithTheSourcesChange(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	formatVersion := func(code string) string {
+		return fmt.Sprintf(`{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/0"},"code":%q}`, code)
+	}
+	c.checkConflicts(c.newImport("north", formatVersion("latex")))
+	c.Memory.EditValue(formatKey(0), false, func(value []byte) []byte {
+		notes := strings.Repeat(`,{"text":"rash"}`, 300)[1:]
+		return []byte(strings.Replace(string(value), `"code"`, `"note":[`+notes+`],"code"`, 1))
+	})
+	c.checkConflicts(c.newImport("north", formatVersion("soy")))
+	c.checkCodes(formatKey(0), "soy")
+}

@@ -9,7 +9,7 @@ import (
 	"pickett.example/maskstore/internal/rawjson"
 )
 
-// maxAddedNoteCount bounds the candidates that FindAddedNotes hashes.
+// maxAddedNoteCount bounds the candidates that FindAddedNotes hashes: base or the clients have at most so many notes.
 const maxAddedNoteCount = 100
 
 // FindAddedNotes reports whether resource has the content of base apart from elements at the end of its member note,
@@ -18,7 +18,10 @@ const maxAddedNoteCount = 100
 func FindAddedNotes(resource []byte, base Digest, hasNotationEdit bool) (added []jsontext.Value, isFound bool) {
 	members := rawjson.SplitObject(resource)
 	notes := rawjson.SplitArray(members.GetValue("note"))
-	for count := len(notes); count >= max(0, len(notes)-maxAddedNoteCount); count-- {
+	for count := len(notes); count >= 0; count-- {
+		if count > maxAddedNoteCount && len(notes)-count > maxAddedNoteCount {
+			continue
+		}
 		candidate := resource
 		if count < len(notes) {
 			candidate = replaceNotes(members, notes[:count])
