@@ -64,11 +64,11 @@ func (b *blockingOperation) release() {
 
 // run returns once b is done.
 func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
-	timeout := engine.DefaultTimeout
+	now, timeout := time.Now(), engine.DefaultTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(time.Until(deadline), maxTimeout)
+		timeout = min(deadline.Sub(now), maxTimeout)
 	}
-	b.Deadline = clock.Now() + timeout
+	b.Deadline, b.CallerDeadline = clock.Now()+timeout, now.Add(timeout)
 	if err := cmp.Or(ctx.Err(), c.ensureMapConfirmed(ctx, &b.Record)); err != nil {
 		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 		return
@@ -77,7 +77,7 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 		c.runOperation(ctx, b)
 		return
 	}
-	err := c.runAfterRefresh(ctx, b.Record, b.Deadline-clock.Now(), func() bool {
+	err := c.runAfterRefresh(ctx, b.Record, time.Until(b.CallerDeadline), func() bool {
 		c.runOperation(ctx, b)
 		return b.Err == nil
 	})

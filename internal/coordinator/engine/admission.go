@@ -77,6 +77,9 @@ type scheduler struct {
 
 func (s *scheduler) submit(o *Operation) {
 	s.mutex.Lock()
+	if o.Deadline <= o.calledAt {
+		o.followCallerDeadline(o.calledAt)
+	}
 	switch {
 	case s.operationCount >= s.limits.MaxCount:
 		s.mutex.Unlock()
@@ -213,6 +216,9 @@ func hasWaitedTooLong(now time.Duration, o *Operation) bool { return now-o.calle
 // checkQueueTime runs when a slot has been released and o has left the queue. Withholding slots only saves
 // CPU time, so it causes no refusal as long as the other free slots would suffice for o and the whole queue.
 func (s *scheduler) checkQueueTime(now time.Duration, o *Operation) error {
+	if now-o.calledAt > maxQueueTime || hasWaitedTooLong(now, o) {
+		o.followCallerDeadline(now)
+	}
 	switch queueTime := now - o.calledAt; {
 	case queueTime > maxQueueTime && 1+len(s.queue) > s.freeSlotCount-1:
 		return errNoSlot

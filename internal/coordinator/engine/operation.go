@@ -23,7 +23,9 @@ type Operation struct {
 	// Deadline is a value of the engine's clock. An operation that has not sent its first requests
 	// may outlast it, so a caller that needs to return on time also calls Cancel.
 	Deadline time.Duration
-	Read     register.ReadOptions
+	// CallerDeadline, unless zero, is Deadline on the monotonic clock, which no step of the wall clock moves.
+	CallerDeadline time.Time
+	Read           register.ReadOptions
 	// At most one of the next two is set, and none in a read.
 	Prepare *register.PrepareOptions
 	Store   *register.StoreOptions
@@ -58,6 +60,19 @@ func (e *Engine) Cancel(o *Operation, cause error) {
 		j.cancel(o, cause)
 	}
 	e.scheduler.requestFlush()
+}
+
+// followCallerDeadline postpones o's times by what the engine's clock has gained on the caller's.
+// The scheduler's mutex must be held and, once o's job is running, that job's.
+func (o *Operation) followCallerDeadline(now time.Duration) {
+	const minStep = 100 * time.Millisecond
+	if o.CallerDeadline.IsZero() {
+		return
+	}
+	if step := now + time.Until(o.CallerDeadline) - o.Deadline; step > minStep {
+		o.Deadline += step
+		o.calledAt = min(o.calledAt+step, now)
+	}
 }
 
 func (o *Operation) fail(err error) {

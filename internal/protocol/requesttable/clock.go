@@ -101,11 +101,16 @@ func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
 			shift = drift.Truncate(time.Second)
 		}
 		tableTime = now.Add(shift - drift)
-	case !t.needsStamp():
-	case len(newStamp(now, readings).readings) > 0:
+	case !t.needsStamp(): // Its entries age only once it has grown.
+		for unixSeconds := range t.iterateTimes(len(t.Entries)) {
+			*unixSeconds = uint32(now.Unix())
+		}
+	case slices.ContainsFunc(readings.Members, func(clocks wire.Clocks) bool { return clocks.Uptime.RunID() != 0 }):
 		shift = readings.computeUnstampedShift(t.computeMinAge(now))
-	default: // Members of release 0.6.0 report no uptimes, so a request ages as far as two wall clocks agree.
-		shift = max(readings.computeLead(), offset)
+	}
+	// No stamp will undo this shift. Members of release 0.6.0 report no uptimes, so a request ages as far as two wall clocks agree.
+	if !isRecent && len(newStamp(now, readings).readings) == 0 {
+		shift = max(shift, readings.computeLead(), offset)
 	}
 	t.shiftTimes(shift, max(shift, readings.computeLead()), now)
 	t.Stamp.lastEntryTag = 0
@@ -219,9 +224,10 @@ func (t *Table) countCoveredEntries() (count int, isKnown bool) {
 	return count, count > 0
 }
 
-// needsStamp is false if the horizon protects every request of t, whenever its entry expires.
+// needsStamp is false if the age of no request of t matters.
 func (t *Table) needsStamp() bool {
-	return len(t.Evicted) > 0 || slices.ContainsFunc(t.Entries, func(entry Entry) bool { return !entry.IsAnchored })
+	return len(t.Evicted) > 0 || len(t.Entries) > MinEntryCount ||
+		slices.ContainsFunc(t.Entries, func(entry Entry) bool { return !entry.IsAnchored })
 }
 
 // shiftTimes applies uncoveredShift to the requests that may follow the last one of t.Stamp.
