@@ -12,6 +12,8 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/erasurelist"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // A restore skips the records that were erased after its backup began. It cannot skip import's own
@@ -61,6 +63,24 @@ func (s *stateRestorer) describeBackup() erasure.Backup {
 		ClusterID: s.source.Summary.ClusterID, StartedAt: s.source.Summary.StartedAt.UnixMicro(),
 		Erasures: s.source.erasures, LogPath: s.restorer.SourceLogPath, HasSelection: !s.options.selectsState(),
 	}
+}
+
+// isUnadoptedDeletion reports whether record is a tombstone of an erasure that another cluster has yet to finish.
+// No restore adopts that erasure, so only the tombstone removes an earlier backup's copy.
+func (s *stateRestorer) isUnadoptedDeletion(record bulk.Record) bool {
+	isUnfinished := func(erasures bulk.Erasures) bool { return !erasures.SelectKey(record.Key).SelectUnfinished().IsEmpty() }
+	return record.Deleted && !s.restorer.isOwnBackup() && isUnfinished(s.source.erasures) && isUnfinished(s.erasures)
+}
+
+// skipErasedRecord keeps the request IDs of record, so that no repeated request stores its value again.
+func (s *stateRestorer) skipErasedRecord(ctx context.Context, record bulk.Record) (Difference, error) {
+	var err error
+	if len(record.Requests) > 0 && !s.options.IsDryRun {
+		_, err = bulk.RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {
+			return s.restorer.Records.FenceSkippedRecord(ctx, record.Key, record.Requests)
+		})
+	}
+	return Difference{Key: record.Key, Reason: string(bulk.OutcomeErased)}, bulk.DescribeRecordError(record.Key, err)
 }
 
 // checkErasures follows the last record. It marks the erasures that have begun meanwhile as unfinished.

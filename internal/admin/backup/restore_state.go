@@ -103,10 +103,10 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record bulk.Record) (
 	if record.Key == keylessDeletionsKey { // storeKeylessDeletions has merged it.
 		return Difference{Key: record.Key, Reason: string(bulk.OutcomeIdentical)}, nil
 	}
-	if s.erasures.HasKey(record.Key) {
-		return Difference{Key: record.Key, Reason: string(bulk.OutcomeErased)}, nil
-	}
 	record.Requests = requesttable.ConvertBackupRequests(record.Requests, s.hasOtherSecrets)
+	if s.erasures.HasKey(record.Key) && !s.isUnadoptedDeletion(record) {
+		return s.skipErasedRecord(ctx, record)
+	}
 	source, _ := bulk.ParseStateKey(record.Key)
 	overwrite := s.options.Overwrite
 	if overwrite && bulk.IsStateKey(record.Key) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/history"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -260,9 +262,7 @@ func TestRestoreAfterLostDisksFinishesWithoutAnArchive(t *testing.T) {
 	c.eraseChart()
 	c.loseDisks()
 	c.chooseSurvivor(survivor)
-	c.Connection.Archives = func() history.Client {
-		return history.Client{Agents: []cluster.Server{{ID: "repair-1", Address: "no address"}}} // Every request fails.
-	}
+	c.Connection.Archives = newFailingArchiveClient
 	if err := c.restoreNotes(saved, ""); !errors.Is(err, erasure.ErrPendingArchives) {
 		t.Errorf("error = %v, expected ErrPendingArchives", err)
 	}
@@ -353,4 +353,49 @@ func TestRestoreKeepsAnEarlierReleasesRevertOfARestoredValue(t *testing.T) {
 		t.Errorf("error = %v, expected ErrUnknownHistory", err)
 	}
 	c.checkChartNote("penicillin")
+}
+
+// s3ops-9
+func TestMoveAppliesTheDeletionsOfAnUnfinishedErasure(t *testing.T) {
+	source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
+	source.editChartNote("erased")
+	requireNoError(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath))
+	source.Connection.Archives = newFailingArchiveClient
+	if _, err := source.eraser.Erase(t.Context(), erasure.Request{Keys: []string{chartNoteKey}}); err == nil {
+		t.Fatal("the erasure has finished without its archive")
+	}
+	source.checkChartNote("")
+	requireNoError(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath))
+	target.checkChartNote("")
+}
+
+// s3ops-10
+func TestRestoreKeepsTheRequestIDsOfAnErasedValue(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	written := c.editChartNote("erased")
+	written.Requests = []requesttable.Request{{}}
+	c.Memory.Records[chartNoteKey] = written
+	saved := c.exportNotes()
+	c.eraseChart()
+	c.loseDisks()
+	store := &requestCountingStore{MemoryStore: c.Memory}
+	c.Connection.Records = store
+	requireNoError(t, c.restoreNotes(saved, ""))
+	if count := store.requestCount.Load(); count != 1 {
+		t.Errorf("the restore has stored %d request IDs, expected 1", count)
+	}
+}
+
+type requestCountingStore struct {
+	*bulktest.MemoryStore
+	requestCount atomic.Int64
+}
+
+func (s *requestCountingStore) FenceSkippedRecord(ctx context.Context, key string, requests []requesttable.Request) (wire.Version, error) {
+	s.requestCount.Add(int64(len(requests)))
+	return s.MemoryStore.FenceSkippedRecord(ctx, key, requests)
+}
+
+func newFailingArchiveClient() history.Client {
+	return history.Client{Agents: []cluster.Server{{ID: "repair-1", Address: "no address"}}}
 }
