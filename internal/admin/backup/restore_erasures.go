@@ -12,8 +12,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/erasurelist"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // A restore skips the records that were erased after its backup began. It cannot skip import's own
@@ -76,9 +74,7 @@ func (s *stateRestorer) isUnadoptedDeletion(record bulk.Record) bool {
 func (s *stateRestorer) skipErasedRecord(ctx context.Context, record bulk.Record) (Difference, error) {
 	var err error
 	if len(record.Requests) > 0 && !s.options.IsDryRun {
-		_, err = bulk.RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {
-			return s.restorer.Records.FenceSkippedRecord(ctx, record.Key, record.Requests)
-		})
+		_, err = s.restorer.Records.FenceSkippedRecord(ctx, record.Key, record.Requests)
 	}
 	return Difference{Key: record.Key, Reason: string(bulk.OutcomeErased)}, bulk.DescribeRecordError(record.Key, err)
 }
