@@ -98,8 +98,12 @@ func (e *Eraser) ShareErasures(ctx context.Context, backup Backup, isDryRun bool
 	} else {
 		log.addForeignErasures(backup.Erasures)
 	}
-	if log.Erasures, err = log.shareErasures(ctx, store, bulk.Erasures{}); err != nil || log.Erasures.IsEmpty() {
+	if log.Erasures, err = log.shareErasures(ctx, store, bulk.Erasures{}); err != nil {
 		return bulk.Erasures{}, err
+	}
+	// A copied log becomes this cluster's even if it is empty, because the next move needs that.
+	if log.Erasures.IsEmpty() && len(log.FormerClusterIDs) == 0 {
+		return bulk.Erasures{}, nil
 	}
 	later := log.Erasures.SelectAfterBackup(backup.Erasures, backup.StartedAt)
 	if store.IsDryRun {

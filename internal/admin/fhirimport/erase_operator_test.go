@@ -399,3 +399,14 @@ func (s *requestCountingStore) FenceSkippedRecord(ctx context.Context, key strin
 func newFailingArchiveClient() history.Client {
 	return history.Client{Agents: []cluster.Server{{ID: "repair-1", Address: "no address"}}}
 }
+
+// s3ops-11
+func TestEmptyLogOfAMovedClusterServesTheNextMove(t *testing.T) {
+	first, second := newNoteCluster(t, "first"), newNoteCluster(t, "second")
+	requireNoError(t, first.eraser.UpdateArchives(t.Context())) // It saves an empty log.
+	log, err := os.ReadFile(first.eraser.LogPath)
+	requireNoError(t, errors.Join(err, os.WriteFile(second.eraser.LogPath, log, 0o600)))
+	requireNoError(t, second.restoreNotes(first.exportNotes(), ""))
+	_, err = erasure.FindSourceLog(second.ClusterID, filepath.Join(t.TempDir(), "secrets.toml"), second.eraser.LogPath)
+	requireNoError(t, err)
+}
