@@ -36,12 +36,20 @@ Smaller frames are not counted, so that ordinary reads touch no shared counter. 
 With 240 servers, a site at 20 Mbit/s, another cut off and six liars at a third, 16 callers wrote and read values of 100 bytes to 4 MiB for 50 s under `ulimit -d 524288`.
 All 5,612 requests succeeded, and the gateway peaked at 276 MiB (one run).
 
-Two kinds of memory remain outside the budgets. Neither has been shown to exceed a limit, and neither has been tried:
+A later run had a whole lying site of 24 servers, which attached an invented request table of 1.1 MB to each promise. The gateway ran under the same limit, and all processes shared four cores at a load average of 100.
+Each load lasted 35 s. When it and its network faults ended, 24 callers at once each wrote and read a value of 100 bytes to 1 MB. No answer was wrong, and none of those calls failed.
 
-- A server's partial requests, up to one frame for each connection. To refuse one wastes its upload, and to pause it lets slow clients delay fast ones.
-- Genuine request tables of many different records, each near 1 MB, in one gateway's concurrent writes.
+| Other sites | Load | Peak resident memory | Peak of the data segment | The 24 callers took |
+|---|---|---|---|---|
+| None faulty | None | | | 0.9 s |
+| 1 cut off, 2 at 20 Mbit/s | 32 callers, 100 KB | 204 MiB | 256 MiB | 0.8 s |
+| The same | 650 callers, up to 4 MiB | 278 MiB | 418 MiB | 1.4 s |
+| 2 cut off, 2 that reply at 20 Mbit/s | 800 callers, up to 4 MiB | 283 MiB | 432 MiB | 2.2 s |
+| 3 cut off, 1 at 20 Mbit/s | 1,200 callers, up to 120 KB | 276 MiB | 457 MiB | 3.7 s, and the next 24 took 1.2 s |
+
+Genuine request tables of many different records, each near 1 MB, remain outside the budget. A server's partial requests have [one of their own](transfer-spool.md).
 
 ## Cost
 
 A member that lags by more than the budget misses writes until anti-entropy repairs them. It missed them before too, from 40 MiB on.
-A server sends at most seven copies of a value of 4 MiB to workstations at a time, and further readers ask another member. No format has changed.
+A server holds at most seven copies of a value of 4 MiB for workstations in memory. No format has changed.

@@ -9,42 +9,29 @@ import (
 	"pickett.example/maskstore/internal/rpc"
 )
 
-// maxSmallListBytes bounds a revocation list whose successor every site may send at once.
-const maxSmallListBytes = 64 << 10
-
 // askServer starts the exchange whose answer counts for server.
 func (c *Coordinator) askServer(clusterMap *cluster.Map, server cluster.Server, downloadTimeout time.Duration, isNeeded func() bool) {
 	c.startGatedExchange(server, downloadTimeout, isNeeded, c.newExchangeCallback(clusterMap, server))
 }
 
-// startGatedExchange starts an exchange with server. With a large list it first asks for the server's
-// version. An exchange that would download the list then waits for the first such one, for at most downloadTimeout.
+// startGatedExchange starts an exchange with server. A newer revocation list may be large, so it takes a second
+// exchange, which waits for the first download of that list, for at most downloadTimeout.
 func (c *Coordinator) startGatedExchange(
 	server cluster.Server, downloadTimeout time.Duration, isNeeded func() bool, recordAnswer func(*wire.Reply, error),
 ) {
-	runExchange := func(done func(*wire.Reply, error)) {
-		c.RunExchange(server, rpc.StallTime, c.confirmation.hasRecentAnswer(), isNeeded, done)
-	}
-	list := c.options.Store.Revocations()
-	if len(list.Signed()) <= maxSmallListBytes {
-		runExchange(recordAnswer)
-		return
-	}
-	c.FetchRevocationVersion(server, c.confirmation.hasRecentAnswer(), isNeeded, func(version uint64, err error) {
-		if err != nil {
-			recordAnswer(nil, err)
+	ownVersion := c.options.Store.Revocations().GetVersion()
+	c.RunExchangeWithoutDownload(server, c.confirmation.hasRecentAnswer(), isNeeded, func(reply *wire.Reply, err error) {
+		if err != nil || reply.Control.RevocationVersion <= ownVersion {
+			recordAnswer(reply, err)
 			return
 		}
 		c.StartTask(func(ctx context.Context) {
-			release := func() {}
-			if version > list.GetVersion() {
-				release = c.confirmation.downloads.WaitForFirstDownload(ctx, list.GetVersion(), downloadTimeout)
-			}
+			release := c.confirmation.downloads.WaitForFirstDownload(ctx, ownVersion, downloadTimeout)
 			if ctx.Err() != nil {
 				release()
 				return
 			}
-			runExchange(func(reply *wire.Reply, err error) {
+			c.RunExchange(server, rpc.StallTime, c.confirmation.hasRecentAnswer(), isNeeded, func(reply *wire.Reply, err error) {
 				release()
 				recordAnswer(reply, err)
 			})

@@ -28,6 +28,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/datagram"
 	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/transport/spool"
 )
 
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.
@@ -129,6 +130,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	if s.options.WrapHandler != nil {
 		handler = s.options.WrapHandler(handler)
 	}
+	spoolFileCount := min(spool.MaxFileCount, transportserver.GetDescriptorLimit()/16) // A low limit leaves a small reserve.
 	s.listener = transportserver.NewListener(netListener, transportserver.ListenerOptions{
 		TLSConfig:        credentials.NewServerTLSConfig(s.isRevoked),
 		Handler:          handler,
@@ -140,6 +142,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		OnBatchEnd:       s.requestSync,
 		IsRejected:       func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
 		Logger:           s.logger,
+		Spool:            spool.New(configuration.DataDirectory, spoolFileCount, func() int64 { return s.replica.Load().GetSpareBytes() }),
 		IsStoreBudgetLow: func() bool { return s.replica.Load().IsStoreBudgetLow() },
 	})
 	if s.options.OwnsProcess {

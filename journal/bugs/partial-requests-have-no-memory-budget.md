@@ -1,7 +1,9 @@
-# A server's partly received requests have no memory budget
+# A server's partly received requests had no memory budget
 
-- **ID:** unbounded-memory. **Status:** open. **Found by:** reading the code for [the memory budgets](../abandoned-transfers.md).
-- **Symptom:** 24 connections that each withhold the last byte of a 4 MiB Store hold 121 MiB of a server's heap. Its queued replies may hold 48 MiB.
-- **Cause:** `takeFrame` in internal/transport/tlsconn keeps up to one frame for each connection, and nothing adds them up. To refuse a frame wastes its upload, and to pause it lets slow clients delay fast ones.
+- **ID:** unbounded-memory. **Status:** fixed for servers. **Found by:** reading the code for [the memory budgets](../abandoned-transfers.md).
+- **Symptom:** 24 connections that each withheld the last byte of a 4 MiB Store held 121 MiB of a server's heap.
+- **Cause:** `takeFrame` in internal/transport/tlsconn kept up to one frame for each connection, and nothing added them up.
+- **Fix:** They share 40 MiB, and the rest goes to [the spool](../transfer-spool.md).
+- **Test:** `TestPartialRequestsOfAllConnectionsShareOneBudget` and `TestFullSpoolClosesOnlyTheConnectionOfAFurtherLargeRequest` in internal/transport/server.
+- **Cost:** With a full spool or disk, a further large upload loses its connection.
 - **Also open:** No budget covers a client's request tables of many different records, each near 1 MB. That case has no test, and has not been measured.
-- **Test:** `TestPartialRequestsOfAllConnectionsShareOneBudget` in internal/transport/server, an expected failure.

@@ -35,10 +35,22 @@ func (e *Engine) PollServer(description cluster.Server, done func(*wire.Reply, e
 
 // RunExchange is an Exchange that counts as stalled after stallTime. hasReplies is that of rpc.Repetition.
 func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration, hasReplies bool, isNeeded func() bool, done func(*wire.Reply, error)) {
+	request, _ := distribution.NewRequest(e.options.Store, nil)
+	e.startExchange(description, request, stallTime, hasReplies, isNeeded, done)
+}
+
+// RunExchangeWithoutDownload is RunExchange, except that a server with a newer revocation list only states its version.
+func (e *Engine) RunExchangeWithoutDownload(description cluster.Server, hasReplies bool, isNeeded func() bool, done func(*wire.Reply, error)) {
+	request, _ := distribution.NewMapRequest(e.options.Store, nil)
+	e.startExchange(description, request, rpc.StallTime, hasReplies, isNeeded, done)
+}
+
+func (e *Engine) startExchange(
+	description cluster.Server, request *wire.Request, stallTime time.Duration, hasReplies bool, isNeeded func() bool, done func(*wire.Reply, error),
+) {
 	send := func(request *wire.Request, done func(*wire.Reply, error)) {
 		e.callWithStallTime(description, request, stallTime, hasReplies, isNeeded, convertRefusal(done))
 	}
-	request, _ := distribution.NewRequest(e.options.Store, nil)
 	request.Control.Accusations = e.takeAccusations()
 	send(request, func(reply *wire.Reply, err error) {
 		if err != nil {
@@ -59,18 +71,6 @@ func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration
 			}
 		})
 	})
-}
-
-// FetchRevocationVersion calls done once, with the version of the server's list. It transfers no list. The other arguments are those of RunExchange.
-func (e *Engine) FetchRevocationVersion(description cluster.Server, hasReplies bool, isNeeded func() bool, done func(uint64, error)) {
-	request, _ := distribution.NewMapRequest(e.options.Store, nil)
-	e.callWithStallTime(description, request, rpc.StallTime, hasReplies, isNeeded, convertRefusal(func(reply *wire.Reply, err error) {
-		if err != nil {
-			done(0, err)
-			return
-		}
-		done(reply.Control.RevocationVersion, nil)
-	}))
 }
 
 // convertRefusal returns a callback for an Exchange that passes a refusal to done as an error.

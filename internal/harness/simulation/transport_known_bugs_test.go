@@ -56,15 +56,13 @@ func TestLargeReadMeetsItsDeadlineBesideSmallerReads(t *testing.T) {
 
 // Each liar closes the connection that carries its Store, so it gets a first copy again and again.
 func TestLargeWriteOnASlowLinkEndsBesideLiarsThatCloseConnections(t *testing.T) {
-	knownbug.ExpectFailure(t, "hot-2", "the write did not succeed", func(t *testing.T) {
-		runScripts(t, topology{faults: 2, groupSize: 11, serverCount: 11, partitionCount: 8}, func(s *loadScript) {
-			s.limitLink(2, 25_000)
-			s.disconnectServers(dropMessage, s.servers[2])
-			startLie(s.servers[:2], evictClients)
-			write := s.workstation.newWrite(s.records[0], 131_073).start(0)
-			if !s.runUntil(30*time.Second, write.hasSucceeded) {
-				t.Errorf("seed %d: the write did not succeed within 30 s", s.seed)
-			}
-		})
+	runScripts(t, topology{faults: 2, groupSize: 11, serverCount: 11, partitionCount: 8}, func(s *loadScript) {
+		s.limitLink(2, 25_000)
+		s.disconnectServers(dropMessage, s.servers[2])
+		startLie(s.servers[:2], evictClients)
+		write := s.workstation.newWrite(s.records[0], 131_073).start(0)
+		if !s.runUntil(30*time.Second, write.hasSucceeded) {
+			t.Errorf("seed %d: the write did not succeed within 30 s", s.seed)
+		}
 	})
 }

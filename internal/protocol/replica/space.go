@@ -62,3 +62,6 @@ func (r *Replica) admitCommit() bool {
 func (r *Replica) IsDiskFull() bool {
 	return r.cannotCreateFiles.Load() || errors.Is(r.log.CheckSpace(wire.MaxStoredBytes, storage.PriorityWrite), storage.ErrDiskFull)
 }
+
+// GetSpareBytes returns how much temporary files may take: at most half of the space that remains for new data. It may be negative.
+func (r *Replica) GetSpareBytes() int64 { return r.log.GetMaxValueBytes(storage.PriorityWrite) }

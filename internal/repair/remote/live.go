@@ -59,6 +59,9 @@ func (e *LiveEnvironment) Send(server cluster.Server, request *wire.Request, tim
 		finishInTime := func(reply *wire.Reply, err error) {
 			if timer.Stop() {
 				finish(reply, err)
+			} else if err == nil && reply.Control != nil && len(reply.Control.SignedRevocations) > 0 {
+				// No timeout can allow for a list of unknown size, so a late one is kept for the next attempt. One that does not verify is dropped.
+				e.callbacks.add(func() { _, _ = e.store.InstallRevocations(reply.Control.SignedRevocations) })
 			}
 		}
 		if err := e.enqueue(server, request, finishInTime); err != nil {

@@ -53,6 +53,8 @@ type dialer struct {
 	nextDepositAt   time.Duration             // see checkReachabilityLocked
 	checkDialedAt   time.Duration             // see dialInOutageLocked
 	seriesStartedAt time.Duration             // see recordCheckLocked
+	nextExemptionAt time.Duration             // see recordCheckLocked
+	isCheckExempt   bool                      // likewise, for the latest check
 	startupEndsAt   time.Duration             // see startupTime
 	renewalDialedAt time.Duration             // of the last background dial
 	// isReplacementInterrupted means that the last dial for a rejected cookie ended before the server had seen the client's certificate.
@@ -182,7 +184,7 @@ func (r *route) holdsOnlyLookups() bool {
 func (r *route) dialLocked(now time.Duration, reason dialReason) {
 	switch reason {
 	case dialCheck:
-		r.client.recordCheckLocked(now)
+		r.recordCheckLocked(now)
 	case dialBackground:
 		r.client.dialer.renewalDialedAt = now
 	}

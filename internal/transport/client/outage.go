@@ -29,6 +29,9 @@ func (c *Client) dialInOutageLocked(now time.Duration) {
 		return
 	}
 	if candidates := c.listStalledRoutesLocked(now); len(candidates) > 0 {
+		if c.dialer.isCheckExempt {
+			c.dialer.nextExemptionAt = now + checkDialInterval
+		}
 		candidates[0].dialLocked(now, dialCheck)
 	}
 }
@@ -38,7 +41,7 @@ func (c *Client) dialInOutageLocked(now time.Duration) {
 func (c *Client) getNextOutageDialTimeLocked() time.Duration {
 	dialCount := c.Thresholds.GroupSize - c.Thresholds.WriteQuorum + 2
 	switch startedAt, checkedAt := c.dialer.seriesStartedAt, c.getLastCheckTimeLocked(); {
-	case checkedAt == 0:
+	case checkedAt == 0, c.dialer.isCheckExempt:
 		return 0
 	case checkedAt == startedAt:
 		return checkedAt + secondCheckDelay
@@ -58,7 +61,11 @@ func (c *Client) getLastCheckTimeLocked() time.Duration {
 }
 
 // recordCheckLocked follows the dial of a check. One that follows a minute without any starts a series.
-func (c *Client) recordCheckLocked(now time.Duration) {
+// The check of a server that is silent while others answer says nothing about a later outage, so the first
+// dial of that outage does not wait for it. Liars can imitate this, so it applies to one such dial a minute.
+func (r *route) recordCheckLocked(now time.Duration) {
+	c := r.client
+	c.dialer.isCheckExempt = r.silentAloneSince != 0 && c.hasRecentContactLocked(now) && now >= c.dialer.nextExemptionAt
 	if checkedAt := c.getLastCheckTimeLocked(); checkedAt == 0 || now-checkedAt >= time.Minute {
 		c.dialer.seriesStartedAt = now
 	}

@@ -4,15 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/rpc"
 )
 
+// simulator-4
 func TestCheckOfASilentServerDoesNotDelayTheFirstDialOfAnOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "simulator-4", "the other servers' dial count is 0", checkFirstDialOfAnOutage)
-}
-
-func checkFirstDialOfAnOutage(t *testing.T) {
 	f := newScriptedFixture(t)
 	silent, others := f.servers[0], f.servers[1:]
 	for range 10 {

@@ -47,6 +47,9 @@ func (a *acceptedConnection) Respond(reply *wire.Reply) {
 	if payloadBytes := len(reply.Value) + len(reply.Table); payloadBytes > tlsconn.MaxUnchargedBytes {
 		if a.reserveReply(payloadBytes, reply.ValueVersion) {
 			defer a.listener.queuedReplyBytes.Add(-int64(payloadBytes)) // The queue has charged the frame by then.
+		} else if file := a.listener.spoolReply(reply); file != nil {
+			a.scheduleFlush(a.EnqueueSpooled(reply.ID, file))
+			return
 		} else {
 			reply = &wire.Reply{Kind: reply.Kind, ID: reply.ID, Status: wire.StatusOverloaded}
 		}
@@ -77,7 +80,12 @@ func (a *acceptedConnection) Close() { _ = a.Fail(rpc.ErrClosed) }
 func (a *acceptedConnection) IsClosed() bool { return a.HasFailed() }
 
 func (a *acceptedConnection) enqueue(id uint64, appendFrame func([]byte) []byte) {
-	if a.Enqueue(id, 0, appendFrame) > maxUnsentReplyBytes {
+	a.scheduleFlush(a.Enqueue(id, 0, appendFrame))
+}
+
+// scheduleFlush follows a frame that has taken the queue to unsentBytes.
+func (a *acceptedConnection) scheduleFlush(unsentBytes int64) {
+	if unsentBytes > maxUnsentReplyBytes {
 		a.hasLongQueue.Store(true)
 	}
 	if !a.isInBatch.Load() && !a.isUnflushed.Swap(true) {

@@ -53,6 +53,10 @@ func serveListener(t *testing.T, netListener net.Listener) testServer {
 	options.Handler = func(client Responder, request *wire.Request) {
 		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID})
 	}
+	return serveWithOptions(t, netListener, options)
+}
+
+func serveWithOptions(t *testing.T, netListener net.Listener, options ListenerOptions) testServer {
 	listener, served := NewListener(netListener, options), make(chan error)
 	go func() { served <- listener.Serve(t.Context()) }()
 	t.Cleanup(func() {

@@ -21,6 +21,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/spool"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 	"pickett.example/maskstore/internal/transport/udp"
 )
@@ -56,6 +57,8 @@ type ListenerOptions struct {
 	// MaxConnectionCount is the number of established connections above which idle ones
 	// are closed. If it is 0, it is derived from the process's file descriptor limit.
 	MaxConnectionCount int
+	// Spool, if set, takes the large frames of clients for which the memory budgets have no room.
+	Spool *spool.Spool
 	// IsStoreBudgetLow, if set, reports whether Stores that await fsync fill most of their budget.
 	IsStoreBudgetLow func() bool
 	Logger           *slog.Logger
@@ -76,6 +79,7 @@ type Listener struct {
 
 	unflushed unflushedList[*acceptedConnection]
 	replyBudget
+	inputBudget tlsconn.InputBudget
 }
 
 // Listen opens a TCP listener, whose connections send no keepalive probes, and a UDP socket with the same address.
@@ -104,9 +108,9 @@ func Listen(ctx context.Context, address string) (net.Listener, net.PacketConn, 
 func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 	tlsconn.ConfigureTLS(options.TLSConfig)
 	if options.MaxConnectionCount == 0 {
-		// The reserve is for handshakes and storage files.
+		// The reserve is for handshakes, the spool and storage files.
 		limit := GetDescriptorLimit()
-		options.MaxConnectionCount = limit - min(limit-limit/4, 2*maxHandshakeCount)
+		options.MaxConnectionCount = limit - min(limit-limit/4, 2*maxHandshakeCount+spool.MaxFileCount)
 	}
 	l := &Listener{
 		pipeline:    newPipeline(options, clock.System{}, rand.Uint64),
@@ -114,6 +118,7 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 		handshakes:  newHandshakeLimiter(),
 		connections: make(map[*acceptedConnection]struct{}),
 	}
+	l.inputBudget.Spool = options.Spool
 	l.flushReplies = l.FlushReplies
 	l.startGoroutine = l.goroutines.Go
 	if options.PacketConn != nil {
@@ -178,6 +183,9 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 		if err != nil {
 			return
 		}
+		if a.Session.Identity.Role == pki.RoleClient { // See reserveReply for the other roles.
+			a.InputBudget = &l.inputBudget
+		}
 		l.addConnection(a)
 		a.Start()
 		l.goroutines.Go(func() { l.removeConnection(a, a.ReadFrames()) })
@@ -215,6 +223,9 @@ func (l *Listener) removeConnection(a *acceptedConnection, err error) {
 	if errors.Is(err, wire.ErrMalformed) {
 		l.Counters.MalformedCount.Add(1)
 		l.warn("closed a connection that sent a malformed frame", "client", a.Session.Identity.ID, "error", err)
+	} else if errors.Is(err, tlsconn.ErrInputBudget) {
+		l.Counters.OverloadedCount.Add(1)
+		l.warn("closed a connection", "client", a.Session.Identity.ID, "error", err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -29,7 +29,7 @@ const (
 )
 
 // Responder sends replies on one connection, or to one message of datagrams. Its methods are
-// safe for concurrent use, never block, and do nothing once the connection is closed.
+// safe for concurrent use, never wait for the network, and do nothing once the connection is closed.
 type Responder interface {
 	// Respond queues reply without retaining it. It is written after the current read batch,
 	// or else by the next Flush or Listener.FlushReplies.

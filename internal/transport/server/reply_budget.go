@@ -26,6 +26,7 @@ const (
 // replyBudget bounds the memory of the values and tables that wait for slow readers.
 type replyBudget struct {
 	queuedReplyBytes atomic.Int64 // see tlsconn.Conn.TotalQueuedBytes
+	spoolingCount    atomic.Int32 // see maxSpoolingCount
 	evictionMutex    sync.Mutex
 	nextEvictionAt   time.Duration
 

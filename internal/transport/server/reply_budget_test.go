@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/spool"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
@@ -86,14 +86,31 @@ func TestSlowReadersOfFewValuesLeaveRoomForAnother(t *testing.T) {
 	}
 }
 
+// s2core-6
 func TestSlowReadersOfManyValuesLeaveRoomForAnother(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2core-6", "a further value is refused", func(t *testing.T) {
-		l := newBudgetListener(t)
-		for number := range uint64(20) {
-			admitsValue(l, 1+number)
-		}
-		if !admitsValue(l, 21) {
-			t.Error("a further value is refused")
-		}
-	})
+	const slowReaderCount = 20
+	f := newSpoolFixture(t, spool.MaxFileCount)
+	initialBytes := measureLiveHeapBytes()
+	var slowReaders []net.Conn
+	for index := range uint64(slowReaderCount) {
+		conn := f.pipes.dialTLS(t)
+		must(conn.Write(wire.AppendRequest(nil, &wire.Request{Kind: wire.KindRead, ID: 1 + index})))
+		must(conn.Read(make([]byte, 1)))
+		slowReaders = append(slowReaders, conn.NetConn())
+	}
+	if heldBytes := measureLiveHeapBytes() - initialBytes; heldBytes > maxQueuedReplyBytes {
+		t.Errorf("the replies hold %d MiB, expected at most %d", heldBytes>>20, maxQueuedReplyBytes>>20)
+	}
+	requests := []*wire.Request{{Kind: wire.KindQuery, ID: 21}, {Kind: wire.KindRead, ID: 22}, {Kind: wire.KindQuery, ID: 23}}
+	var frames []byte
+	for _, request := range requests {
+		frames = wire.AppendRequest(frames, request)
+	}
+	conn := f.pipes.dialTLS(t)
+	must(conn.Write(frames))
+	f.requireReplies(t, conn, requests...)
+	for _, conn := range slowReaders {
+		conn.Close()
+	}
+	f.waitUntilReleased(t)
 }

@@ -1,16 +1,19 @@
 package server
 
 import (
+	"bytes"
 	"crypto/tls"
+	"io"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
 	"testing"
-	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/spool"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
@@ -52,25 +55,101 @@ func measureLiveHeapBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
+// spoolFixture is a server with a spool. It has one value, and answers a Store of any other with wire.StatusInvalid.
+type spoolFixture struct {
+	testServer
+	pipes *pipeListener
+	spool *spool.Spool
+	value []byte
+}
+
+func newSpoolFixture(t *testing.T, maxFileCount int) *spoolFixture {
+	f := &spoolFixture{pipes: &pipeListener{connections: make(chan net.Conn)}, value: make([]byte, wire.MaxValueBytes)}
+	must(rand.NewChaCha8([32]byte{}).Read(f.value))
+	f.spool = spool.New(t.TempDir(), maxFileCount, func() int64 { return 1 << 30 })
+	handleRequest := func(client Responder, request *wire.Request) { client.Respond(f.newReply(request)) }
+	f.testServer = serveWithOptions(t, f.pipes, ListenerOptions{TLSConfig: serverCredentials.NewServerTLSConfig(nil), Handler: handleRequest, Spool: f.spool})
+	return f
+}
+
+func (f *spoolFixture) newReply(request *wire.Request) *wire.Reply {
+	reply := &wire.Reply{Kind: request.Kind, ID: request.ID}
+	if request.Kind == wire.KindRead {
+		version := wire.Version{Counter: request.ID}
+		reply.Committed, reply.ValueVersion, reply.Value = version, version, f.value
+	} else if request.Kind == wire.KindStore && !bytes.Equal(request.Value, f.value) {
+		reply.Status = wire.StatusInvalid
+	}
+	return reply
+}
+
+// requireReplies reads the replies to requests, and skips the clock frames.
+func (f *spoolFixture) requireReplies(t *testing.T, conn *tls.Conn, requests ...*wire.Request) {
+	t.Helper()
+	for len(requests) > 0 {
+		frame := make([]byte, wire.HeaderBytes)
+		must(io.ReadFull(conn, frame))
+		_, frameBytes, _ := wire.SplitFrame(frame)
+		frame = append(frame, make([]byte, frameBytes-len(frame))...)
+		if must(io.ReadFull(conn, frame[wire.HeaderBytes:])); frame[wire.HeaderBytes] == control.KindClock {
+			continue
+		}
+		if expected := wire.AppendReply(nil, f.newReply(requests[0])); !bytes.Equal(frame, expected) {
+			t.Fatalf("the reply to request %d has %d bytes, and differs from the expected one of %d", requests[0].ID, len(frame), len(expected))
+		}
+		requests = requests[1:]
+	}
+}
+
+func (f *spoolFixture) waitUntilReleased(t *testing.T) {
+	t.Helper()
+	waitUntil(t, "the budgets and the spool are empty", func() bool {
+		return f.spool.GetFileCount() == 0 && f.inputBudget.GetChargedBytes() == 0 && f.queuedReplyBytes.Load() == 0
+	})
+}
+
 // unbounded-memory: each client withholds the last byte of a Store. The limit is that of the queued replies.
 func TestPartialRequestsOfAllConnectionsShareOneBudget(t *testing.T) {
-	knownbug.ExpectFailure(t, "unbounded-memory", `partial requests hold \d+ MiB`, func(t *testing.T) {
-		const connectionCount = 2 * maxQueuedReplyBytes / wire.MaxValueBytes
-		pipes := &pipeListener{connections: make(chan net.Conn)}
-		serveListener(t, pipes)
-		frame := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindStore, ID: 1, Value: make([]byte, wire.MaxValueBytes)})
-		initialBytes := measureLiveHeapBytes()
-		for range connectionCount {
-			conn := pipes.dialTLS(t)
-			// A server with a budget may close the connection, or stop reading from it.
-			_ = conn.SetWriteDeadline(time.Now().Add(time.Minute))
-			if _, err := conn.Write(frame[:len(frame)-1]); err != nil {
-				break
-			}
+	f := newSpoolFixture(t, spool.MaxFileCount)
+	store, query := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value}, &wire.Request{Kind: wire.KindQuery, ID: 2}
+	frame := wire.AppendRequest(nil, store)
+	initialBytes := measureLiveHeapBytes()
+	connections := make([]*tls.Conn, 2*maxQueuedReplyBytes/wire.MaxValueBytes)
+	for index := range connections {
+		connections[index] = f.pipes.dialTLS(t)
+		must(connections[index].Write(frame[:len(frame)-1]))
+	}
+	if heldBytes := measureLiveHeapBytes() - initialBytes; heldBytes > maxQueuedReplyBytes {
+		t.Errorf("partial requests hold %d MiB, expected at most %d", heldBytes>>20, maxQueuedReplyBytes>>20)
+	}
+	for index, conn := range connections {
+		if index%2 == 0 {
+			must(conn.Write(wire.AppendRequest([]byte{frame[len(frame)-1]}, query)))
+			f.requireReplies(t, conn, store, query)
+		} else {
+			conn.NetConn().Close()
 		}
-		if heldBytes := measureLiveHeapBytes() - initialBytes; heldBytes > maxQueuedReplyBytes {
-			t.Errorf("partial requests hold %d MiB, expected at most %d", heldBytes>>20, maxQueuedReplyBytes>>20)
+	}
+	f.waitUntilReleased(t)
+}
+
+func TestFullSpoolClosesOnlyTheConnectionOfAFurtherLargeRequest(t *testing.T) {
+	f := newSpoolFixture(t, 0)
+	store := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value}
+	frame := wire.AppendRequest(nil, store)
+	var connections []*tls.Conn
+	for {
+		conn := f.pipes.dialTLS(t)
+		if _, err := conn.Write(frame[:len(frame)-1]); err != nil {
+			break
 		}
-		runtime.KeepAlive(frame)
-	})
+		if connections = append(connections, conn); len(connections)*len(frame) > maxQueuedReplyBytes {
+			t.Fatalf("%d partial requests are admitted without a spool", len(connections))
+		}
+	}
+	small, conn := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value[:wire.MaxSmallValueBytes]}, f.pipes.dialTLS(t)
+	must(conn.Write(wire.AppendRequest(nil, small)))
+	f.requireReplies(t, conn, small)
+	must(connections[0].Write(frame[len(frame)-1:]))
+	f.requireReplies(t, connections[0], store)
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/spool"
 )
 
 const (
@@ -19,6 +20,8 @@ type writeBuffer struct {
 	bytes  []byte
 	frames []queuedFrame // only for plaintext
 	next   *writeBuffer  // in the queue of a Conn
+	// spooled, if set, has the buffer's only frame, and bytes is empty.
+	spooled *spool.File
 
 	chargedBytes int64 // its part of Conn.TotalQueuedBytes
 }
@@ -27,8 +30,16 @@ var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
 
 func getWriteBuffer() *writeBuffer { return writeBufferPool.Get().(*writeBuffer) }
 
+// getSize returns the total size of the buffer's frames.
+func (b *writeBuffer) getSize() int {
+	if b.spooled != nil {
+		return b.spooled.GetSize()
+	}
+	return len(b.bytes)
+}
+
 func putWriteBuffer(buffer *writeBuffer) {
-	if cap(buffer.bytes) <= maxPooledBytes {
+	if buffer.spooled == nil && cap(buffer.bytes) <= maxPooledBytes {
 		buffer.bytes, buffer.frames = buffer.bytes[:0], buffer.frames[:0]
 		writeBufferPool.Put(buffer)
 	}

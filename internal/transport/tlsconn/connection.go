@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pickett.example/maskstore/internal/transport/spool"
 )
 
 const (
@@ -30,6 +32,9 @@ const (
 
 // ErrIdle ends a connection that the server has evicted. The client then reconnects only on demand.
 var ErrIdle = errors.New("the server closed the connection as idle")
+
+// ErrInputBudget ends a connection whose frame fits neither in the InputBudget nor in its spool.
+var ErrInputBudget = errors.New("the budget for partly received frames is full")
 
 // Endpoint is the client or server logic above a connection. The reading goroutine calls it.
 type Endpoint interface {
@@ -54,11 +59,17 @@ type Conn struct {
 	SharedBytes *atomic.Int64
 	// TotalQueuedBytes, if set, counts the frames above MaxUnchargedBytes whose memory this and other connections hold.
 	TotalQueuedBytes *atomic.Int64
+	// InputBudget, if set before Start, limits the memory of a partly received frame. ReadFrames must then follow Start.
+	InputBudget *InputBudget
 
 	endpoint Endpoint
 	raw      *rawSocket // nil if NetConn supports only blocking calls
 
-	partialFrame []byte       // owned by the reading goroutine
+	// Owned by the reading goroutine.
+	partialFrame      []byte // only the header while spooledInput is set
+	spooledInput      *spool.File
+	chargedInputBytes int
+
 	partialBytes atomic.Int32 // len(partialFrame), for timeouts
 	hasFailed    atomic.Bool
 	// These count the ciphertext after the handshake.

@@ -46,9 +46,9 @@ func TestCursorDropsOnlyWholeExpiredFrames(t *testing.T) {
 				}
 			}
 			for cursor.offset < len(cursor.buffer.bytes) {
-				if run, _ := cursor.takeBytes(maxBytes); len(run) > 0 {
-					actual = append(actual, run...)
-					cursor.buffer.frames[run[len(run)-1]].deadline = 1 // A frame that has begun must be finished.
+				if run, _ := cursor.takeBytes(maxBytes); len(run.bytes) > 0 {
+					actual = append(actual, run.bytes...)
+					cursor.buffer.frames[run.bytes[len(run.bytes)-1]].deadline = 1 // A frame that has begun must be finished.
 				}
 			}
 			if !bytes.Equal(actual, expected) {

@@ -29,7 +29,7 @@ func TestDiscardKeepsTheOtherFramesInOrderAndReleasesItsCharge(t *testing.T) {
 		}
 		var actual []byte
 		for ; hasOutput; chunk, hasOutput = c.takePlaintext() {
-			actual = append(actual, chunk...)
+			actual = append(actual, chunk.bytes...)
 		}
 		if !bytes.Equal(actual, expected) || c.GetUnsentBytes() != 0 || c.TotalQueuedBytes.Load() != 0 {
 			t.Fatalf("selectedSet %06b: the queue yields %d bytes, expected %d; %d are unsent and %d charged, expected 0",

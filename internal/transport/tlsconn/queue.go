@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/transport/spool"
 )
 
 // MaxUnchargedBytes keeps the frames of ordinary records from contending for Conn.TotalQueuedBytes.
@@ -53,10 +54,20 @@ type frameCursor struct {
 	frameStart int          // the offset of that frame
 }
 
+// plaintextRun is a part of the queue. If spooled is set, it consists of the next byteCount bytes of that file.
+type plaintextRun struct {
+	bytes     []byte
+	spooled   *spool.File
+	byteCount int
+}
+
 // takeBytes returns the next run of at most maxBytes, and the number of expired frames that it dropped before
 // that run. Once part of a frame has been taken, the rest follows. The run is empty only at the buffer's end.
-func (c *frameCursor) takeBytes(maxBytes int) (run []byte, droppedCount uint64) {
+func (c *frameCursor) takeBytes(maxBytes int) (run plaintextRun, droppedCount uint64) {
 	now := clock.Now()
+	if c.buffer.spooled != nil {
+		maxBytes = min(maxBytes, spooledChunkBytes)
+	}
 	for ; c.frameIndex < len(c.buffer.frames) && c.frameStart < c.offset+maxBytes; c.frameIndex++ {
 		frame := &c.buffer.frames[c.frameIndex]
 		if c.frameStart >= c.offset && frame.deadline != 0 && now > frame.deadline {
@@ -68,14 +79,17 @@ func (c *frameCursor) takeBytes(maxBytes int) (run []byte, droppedCount uint64) 
 		}
 		c.frameStart += frame.byteCount
 	}
-	run = c.buffer.bytes[c.offset:min(c.frameStart, c.offset+maxBytes)]
-	c.offset += len(run)
+	run = plaintextRun{spooled: c.buffer.spooled, byteCount: min(c.frameStart-c.offset, maxBytes)}
+	if run.spooled == nil {
+		run.bytes = c.buffer.bytes[c.offset:][:run.byteCount]
+	}
+	c.offset += run.byteCount
 	return run, droppedCount
 }
 
 // releaseWrittenBufferLocked returns the writer's buffer to its pool once every byte has been taken or dropped.
 func (c *Conn) releaseWrittenBufferLocked() {
-	if buffer := c.writing.buffer; buffer != nil && c.writing.offset == len(buffer.bytes) {
+	if buffer := c.writing.buffer; buffer != nil && c.writing.offset == buffer.getSize() {
 		c.releaseChargeLocked(buffer)
 		putWriteBuffer(buffer)
 		c.writing = frameCursor{}
@@ -107,7 +121,11 @@ func (c *Conn) chargeFrameLocked(frameBytes int) {
 	}
 }
 
+// releaseChargeLocked frees what buffer holds of TotalQueuedBytes, or of a spool.
 func (c *Conn) releaseChargeLocked(buffer *writeBuffer) {
+	if buffer.spooled != nil {
+		buffer.spooled.Close()
+	}
 	if buffer.chargedBytes > 0 {
 		c.TotalQueuedBytes.Add(-buffer.chargedBytes)
 		c.chargedBytes -= buffer.chargedBytes

@@ -20,7 +20,7 @@ func TestQueuedLargeFramesAreNotCopiedAgain(t *testing.T) {
 		})
 	}
 	for chunk, hasOutput := c.takePlaintext(); hasOutput; chunk, hasOutput = c.takePlaintext() {
-		actual = append(actual, chunk...)
+		actual = append(actual, chunk.bytes...)
 	}
 	if !bytes.Equal(actual, expected) {
 		t.Errorf("the queue yields %d bytes, expected the %d of its frames in order", len(actual), len(expected))

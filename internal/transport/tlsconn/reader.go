@@ -29,6 +29,7 @@ func (c *Conn) Start() {
 // ReadFrames dispatches frames until the connection fails, and returns the reason.
 // It should run on a new goroutine, because the handshake has grown its own stack.
 func (c *Conn) ReadFrames() error {
+	defer c.releaseInput()
 	if c.raw != nil {
 		return c.Fail(c.raw.read(c))
 	}
@@ -106,6 +107,7 @@ func (c *Conn) dispatchFrames(plaintext []byte, buffers *readBuffers) error {
 			if err := c.endpoint.HandleFrame(body, &buffers.Messages); err != nil {
 				return err
 			}
+			c.releaseInput()
 		}
 	}
 	return nil
@@ -119,6 +121,9 @@ func (c *Conn) GetPartialFrame() []byte { return c.partialFrame }
 
 // takeFrame consumes a prefix of plaintext and returns the body of the frame that it completes, if any.
 func (c *Conn) takeFrame(plaintext []byte) (body, rest []byte, err error) {
+	if c.spooledInput != nil {
+		return c.takeSpooledFrame(plaintext)
+	}
 	if c.partialFrame == nil {
 		body, frameBytes, err := wire.SplitFrame(plaintext)
 		if body != nil || err != nil {
@@ -134,8 +139,10 @@ func (c *Conn) takeFrame(plaintext []byte) (body, rest []byte, err error) {
 		c.partialFrame = slices.Grow(c.partialFrame, min(missingBytes, 3*(len(c.partialFrame)+takenBytes)))
 	}
 	c.partialFrame = append(c.partialFrame, plaintext[:takenBytes]...)
-	if body, _, err = wire.SplitFrame(c.partialFrame); body != nil {
+	if body, frameBytes, err = wire.SplitFrame(c.partialFrame); body != nil {
 		c.partialFrame = nil
+	} else if err == nil && len(c.partialFrame) == wire.HeaderBytes {
+		err = c.admitPartialFrame(frameBytes)
 	}
 	c.partialBytes.Store(int32(len(c.partialFrame)))
 	return body, plaintext[takenBytes:], err

@@ -11,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/prefetch"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/spool"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	MaxRecordBytes = 2530
 	// writeChunkBytes is the most plaintext that one write system call carries.
 	writeChunkBytes = 128 << 10
+	// spooledChunkBytes is the same for a spooled frame. Its connection holds that much while it waits for the reader.
+	spooledChunkBytes = 32 << 10
 	// maxInlineWriteCount bounds the time that a caller of Flush spends on large values and on other callers' frames.
 	maxInlineWriteCount = 3
 	// writeTimeout closes a connection whose other end does not accept one chunk in this time.
@@ -43,8 +46,21 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 	return c.enqueueLocked(id, deadline, appendFrame)
 }
 
+// EnqueueSpooled is Enqueue for the frame in file, which c owns from then on. DiscardFrames must not select id.
+func (c *Conn) EnqueueSpooled(id uint64, file *spool.File) (unsentBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil || c.closeWhenDrained != nil {
+		file.Close()
+		return c.GetUnsentBytes()
+	}
+	c.appendBufferLocked(&writeBuffer{spooled: file, frames: []queuedFrame{{byteCount: file.GetSize(), id: id}}})
+	return c.unsentBytes.Add(int64(file.GetSize()))
+}
+
 func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) (unsentBytes int64) {
-	if c.queued == nil || len(c.queued.bytes) > maxPooledBytes { // Growing it would copy the large values that it holds.
+	// Growing a large buffer would copy the values that it holds.
+	if c.queued == nil || len(c.queued.bytes) > maxPooledBytes || c.queued.spooled != nil {
 		c.appendBufferLocked(getWriteBuffer())
 	}
 	previousBytes := len(c.queued.bytes)
@@ -144,7 +160,7 @@ func (c *Conn) encryptChunk() *writeBuffer {
 		if !hasOutput {
 			return nil
 		}
-		if err := c.Session.encrypt(plaintext); err != nil {
+		if err := c.encryptRun(plaintext); err != nil {
 			_ = c.Fail(err)
 			return nil
 		}
@@ -155,12 +171,25 @@ func (c *Conn) encryptChunk() *writeBuffer {
 	}
 }
 
+func (c *Conn) encryptRun(run plaintextRun) error {
+	if run.spooled == nil || run.byteCount == 0 {
+		return c.Session.encrypt(run.bytes)
+	}
+	scratch := getWriteBuffer()
+	defer putWriteBuffer(scratch)
+	scratch.bytes = slices.Grow(scratch.bytes, run.byteCount)[:run.byteCount]
+	if err := run.spooled.ReadNext(scratch.bytes); err != nil {
+		return err
+	}
+	return c.Session.encrypt(scratch.bytes)
+}
+
 // takePlaintext returns the next chunk of the queue. If there is no output, it clears isWriting.
-func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
+func (c *Conn) takePlaintext() (plaintext plaintextRun, hasOutput bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
-		return nil, false
+		return plaintextRun{}, false
 	}
 	c.releaseWrittenBufferLocked()
 	if first := c.firstQueued; c.writing.buffer == nil && first != nil {
@@ -176,7 +205,7 @@ func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
 			c.ExpiredCount.Add(droppedCount)
 		}
 		c.unsentBytes.Add(int64(previousOffset - c.writing.offset))
-		c.recordProgress(len(plaintext))
+		c.recordProgress(plaintext.byteCount)
 		c.queueShrank.Broadcast()
 	}
 	hasOutput, c.hasRecords = c.writing.buffer != nil || c.hasRecords, false
