@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -47,8 +48,8 @@ func (f *fixture) signLargeList(version uint64) *revocation.List {
 }
 
 // confirmWithLargeList confirms the map of a rebooted client that has version 1 of a large list, while the servers have serverVersion.
-// A download takes 1 s, but the first stalledCount ones never end.
-func (f *fixture) confirmWithLargeList(serverVersion uint64, stalledCount int64) (downloadCount int64, elapsed time.Duration) {
+// A download takes downloadTime, but the first stalledCount ones never end.
+func (f *fixture) confirmWithLargeList(serverVersion uint64, stalledCount int64, downloadTime time.Duration) (downloadCount int64, elapsed time.Duration) {
 	serverList := f.signLargeList(serverVersion)
 	if _, err := f.options.Store.InstallRevocations(f.signLargeList(1).Signed()); err != nil {
 		f.t.Fatal(err)
@@ -63,7 +64,7 @@ func (f *fixture) confirmWithLargeList(serverVersion uint64, stalledCount int64)
 					next.answer()
 				} else if startedCount.Add(1) > stalledCount {
 					next.reply.Control.SignedRevocations = serverList.Signed()
-					f.StartTask(func(ctx context.Context) { clock.Sleep(ctx, time.Second); next.answer() })
+					f.StartTask(func(ctx context.Context) { clock.Sleep(ctx, downloadTime); next.answer() })
 				}
 			}
 		}
@@ -80,20 +81,30 @@ func (f *fixture) confirmWithLargeList(serverVersion uint64, stalledCount int64)
 
 func TestConfirmationDownloadsALargeListOnce(t *testing.T) {
 	runWithSimulatedTime(t, func(f *fixture) {
-		if count, elapsed := f.confirmWithLargeList(2, 0); count != 1 || elapsed > 2*time.Second {
+		if count, elapsed := f.confirmWithLargeList(2, 0, time.Second); count != 1 || elapsed > 2*time.Second {
 			f.t.Errorf("the confirmation took %d downloads and %v, expected 1 and at most 2s", count, elapsed)
 		}
 	})
 }
 
 func TestConfirmationOutlastsAStalledDownload(t *testing.T) {
-	runWithSimulatedTime(t, func(f *fixture) { f.confirmWithLargeList(2, 1) })
+	runWithSimulatedTime(t, func(f *fixture) { f.confirmWithLargeList(2, 1, time.Second) })
 }
 
 func TestConfirmationWithACurrentLargeListWaitsForNoDownload(t *testing.T) {
 	runWithSimulatedTime(t, func(f *fixture) {
-		if count, elapsed := f.confirmWithLargeList(1, 0); count != 0 || elapsed > 100*time.Millisecond {
+		if count, elapsed := f.confirmWithLargeList(1, 0, time.Second); count != 0 || elapsed > 100*time.Millisecond {
 			f.t.Errorf("the confirmation took %d downloads and %v, expected 0 and at most 100ms", count, elapsed)
 		}
+	})
+}
+
+func TestConfirmationDownloadsALargeListOnceOverASlowLink(t *testing.T) {
+	knownbug.ExpectFailure(t, "keys8-2", "downloads share the link", func(t *testing.T) {
+		runWithSimulatedTime(t, func(f *fixture) {
+			if count, _ := f.confirmWithLargeList(2, 0, 7*time.Second); count != 1 {
+				f.t.Errorf("%d downloads share the link, expected 1", count)
+			}
+		})
 	})
 }

@@ -68,7 +68,7 @@ func TestRarePathsWorkUnderThePackagedUnitsRestrictions(t *testing.T) {
 	}
 
 	// Each daemon saves a revocation list. Then the archive starts after a crash, and a server with an empty disk.
-	admin.requireExit(0, "bundle", "client", "--id", "stolen", "--dir", filepath.Join(t.TempDir(), "stolen"))
+	admin.requireExit(0, "bundle", "client", "--id", "stolen", "--site", server.Site, "--dir", filepath.Join(t.TempDir(), "stolen"))
 	admin.requireExit(0, "cert", "revoke", "stolen")
 	requireNoError(t, agent.Kill())
 	requireNoError(t, server.Kill())

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"testing"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -53,4 +54,17 @@ func TestDroppedTableIsFetchedOnceItsVersionIsVouched(t *testing.T) {
 	if table := read.Result().Table; !bytes.Equal(table, reply.Table) {
 		t.Errorf("the result's table has %d bytes, expected the %d of the reply", len(table), len(reply.Table))
 	}
+}
+
+// A gateway runs up to 1,100 such operations at a time, each with a reservation of 128 KiB.
+func TestVouchedTableStaysWithinTheMemoryOfTheRead(t *testing.T) {
+	knownbug.ExpectFailure(t, "unbounded-memory", "the read keeps a table of", func(t *testing.T) {
+		f, read := startReadWithoutMemory(t)
+		f.answer(wire.KindRead, makeLargeReport(1, 10, wire.MaxTableBytes), 0, 1, 2, 3, 4, 5, 6)
+		for _, c := range read.candidates {
+			if maxBytes := wire.MaxSmallValueBytes + unvouchedMarginBytes; len(c.table) > maxBytes {
+				t.Errorf("the read keeps a table of %d bytes outside every budget, expected at most %d", len(c.table), maxBytes)
+			}
+		}
+	})
 }
