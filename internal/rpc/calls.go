@@ -29,17 +29,18 @@ type call struct {
 	id       uint64
 	queuedAt time.Duration
 	// expiresAt ends the current state. It is a value of timeoutClock.
-	expiresAt     time.Duration
-	deadline      time.Duration // see Attempt
-	window        time.Duration
-	largeBytes    int32 // the size of the request's value, if that is large
-	replyLimit    int32
-	tableLimit    int32 // the part of replyLimit that is for a request table
-	kind          wire.Kind
-	state         callState
-	isRepeated    bool   // see Receiver.HandleDelayedSend
-	ticketNumber  uint32 // see ticketLossMeter
-	followUpCount uint8
+	expiresAt          time.Duration
+	deadline           time.Duration // see Attempt
+	window             time.Duration
+	largeBytes         int32 // the size of the request's value, if that is large
+	replyLimit         int32
+	tableLimit         int32 // the part of replyLimit that is for a request table
+	kind               wire.Kind
+	state              callState
+	isRepeated         bool   // see Receiver.HandleDelayedSend
+	hasExpiredDatagram bool   // see Receiver.HandleDatagramExpiry
+	ticketNumber       uint32 // see ticketLossMeter
+	followUpCount      uint8
 }
 
 // IsLookup reports whether a request of kind changes nothing, and a correct server answers at once, so that it measures the round trip.

@@ -82,6 +82,8 @@ type Receiver interface {
 	HandleConnect(now, roundTrip time.Duration)
 	// HandleDelayedSend says that the round trip of a request starts at sentAt, and not at its Send.
 	HandleDelayedSend(id uint64, sentAt time.Duration)
+	// HandleDatagramExpiry says that the Link no longer repeats a request in datagrams. A late reply would be small, so it waits behind no large download.
+	HandleDatagramExpiry(id uint64)
 	// PrefetchCalls may precede the replies with these IDs. It only loads memory into the cache.
 	PrefetchCalls(ids []uint64)
 	// HandleReply does not retain reply. It returns false if reply is a duplicate or answers no recent request.

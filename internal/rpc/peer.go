@@ -142,6 +142,7 @@ func (p *Peer) SendValue(
 	c.tableLimit = int32(request.GetTableLimit())
 	c.window, c.deadline = request.Window, attempt.Deadline
 	c.isRepeated = false
+	c.hasExpiredDatagram = false
 	if request.Kind == wire.KindTicket {
 		c.ticketNumber = p.health.ticketLoss.allocateNumber()
 	}

@@ -32,6 +32,14 @@ func (r receiver) HandleDelayedSend(id uint64, sentAt time.Duration) {
 	}
 }
 
+func (r receiver) HandleDatagramExpiry(id uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if c := r.calls.findCall(id); c != nil {
+		c.hasExpiredDatagram = true
+	}
+}
+
 func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool) {
 	var handler ReplyHandler
 	var tag uint64

@@ -121,7 +121,11 @@ func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay, maxSi
 		c := &p.calls.slots[index]
 		remaining := c.expiresAt - timeoutTime
 		if c.state == callWaiting && remaining <= 0 {
-			remaining = p.downlink.getRemainingWait(now, now+remaining, c.replyLimit)
+			replyLimit := c.replyLimit
+			if c.hasExpiredDatagram {
+				replyLimit = wire.MaxSmallValueBytes
+			}
+			remaining = p.downlink.getRemainingWait(now, now+remaining, replyLimit)
 		}
 		switch {
 		case c.state == callFree:

@@ -1,6 +1,6 @@
 # The tests of slow links and of `settle` checked less than before
 
-- **ID:** 0.6 listed-48. **Status:** fixed in the tests. The product's bug slow-link-2 is open.
+- **ID:** 0.6 listed-48. **Status:** fixed in the tests.
 - **Found by:** [a model-run review](../changed-tests-0.6.md) of the deletion of the old write protocol.
 
 | Test | Cause | Fix |

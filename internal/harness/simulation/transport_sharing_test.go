@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -32,15 +31,13 @@ func (s *loadScript) newReadBesideABlockedDownload() *execution {
 	return s.workstation.newRead(s.records[1], register.ReadOptions{})
 }
 
+// slow-link-2
 func TestReadBesideADownloadSurvivesANewFirewall(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-link-2", "the read's time in seconds is .* expected at most", func(t *testing.T) {
-		runScripts(t, groupTopology, func(s *loadScript) {
-			s.expectAtMost("the read's time in seconds", s.measureSeconds(s.newReadBesideABlockedDownload()), 9)
-		})
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.expectAtMost("the read's time in seconds", s.measureSeconds(s.newReadBesideABlockedDownload()), 9)
 	})
 }
 
-// This limit keeps slow-link-2 from getting worse.
 func TestReadWithoutADeadlineEndsBesideADownloadBehindANewFirewall(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
 		read := s.newReadBesideABlockedDownload()

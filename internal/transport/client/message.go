@@ -168,6 +168,8 @@ func (r *route) expireMessagesLocked(now time.Duration) {
 			m.moveLocked(now, true)
 		default:
 			m.isWaiting, m.expiresAt, r.lastExpiryAt = false, now+lateReplyTime, now
+			id := m.attempt.ID
+			r.client.callbacks = append(r.client.callbacks, func() { r.receiver.HandleDatagramExpiry(id) })
 			if r.silentAloneSince == 0 && r.lastReplyAt < m.sentAt[0] && r.client.contactAt > m.sentAt[0] {
 				r.silentAloneSince = m.sentAt[0] // The expiry time would rank r behind the servers whose dials have failed since.
 			}
