@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,25 @@ func TestLargeWriteOnASlowLinkEndsBesideLiarsThatCloseConnections(t *testing.T) 
 		if !s.runUntil(30*time.Second, write.hasSucceeded) {
 			t.Errorf("seed %d: the write did not succeed within 30 s", s.seed)
 		}
+	})
+}
+
+// A write quorum needs all eight running members, so most rounds wait for the repetition of a lost datagram.
+func TestNoCallOfALargeBurstWaitsLongBesideStoppedServersAndPacketLoss(t *testing.T) {
+	knownbug.ExpectFailure(t, "s1core-3", "the longest call in seconds", func(t *testing.T) {
+		s := newWideAreaScript(t, 0, groupTopology)
+		hosts := s.startEditorHosts(20)
+		s.disconnectServers(dropMessage, s.servers[:2]...)
+		s.addRule(dropMessage, func(m message) bool { return m.request == opaqueRequest && s.drawBool(0.1) })
+		var durationsByHost []*[]float64
+		for _, w := range hosts {
+			durationsByHost = append(durationsByHost, s.startMixedWriters(w, s.records[0], 10))
+		}
+		s.runFor(operationTimeout + time.Second)
+		var durations []float64
+		for _, ofHost := range durationsByHost {
+			durations = append(durations, *ofHost...)
+		}
+		checkAtMost(t, "the longest call in seconds", slices.Max(durations), 5)
 	})
 }
