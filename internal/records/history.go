@@ -168,6 +168,11 @@ func (s *Store) GetArchiveClient() history.Client {
 	return history.Client{AgentClient: client, Agents: agents}
 }
 
+// ListActivity is history.Client.ListActivity for the archives among the host's repair agents.
+func (s *Store) ListActivity(ctx context.Context, query history.ActivityQuery) ([]history.Event, []history.Interval, error) {
+	return s.GetArchiveClient().ListActivity(ctx, query)
+}
+
 // historyRules load, at most once for each call, the records that decide which archived values it may return.
 type historyRules struct {
 	loadErasures   erasureLoader
@@ -202,7 +207,7 @@ func (s *Store) openArchivedVersion(
 	}
 	if len(erasures.Patients) > 0 && !slices.Contains(archived.ErasureDigests, erasures.digest) {
 		// An erasure also covers the charts that its patient has left, which the list does not name.
-		if err := s.checkFollowsDepartures(record, archived, rules.loadDepartures); errors.Is(err, errDeparted) {
+		if err := checkFollowsDepartures(record, archived, rules.loadDepartures); errors.Is(err, errDeparted) {
 			return Record{}, errMayBeErased
 		} else if err != nil {
 			return Record{}, err

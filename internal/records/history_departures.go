@@ -33,11 +33,32 @@ var errDeparted = fmt.Errorf("%w for this caller: it may be about a patient who 
 // departureLoader returns the same result at each call, so all its calls have the same chartID.
 type departureLoader func(chartID string) (chartDepartures, error)
 
+// DepartureEvidence is what decides whether an archived value may be about a patient who has left its chart.
+type DepartureEvidence struct {
+	ClusterID     string
+	GetGeneration func(key string) uint64
+	ReadRecord    func(key string) (Record, error)
+	ListVersions  func(key string) (ArchivedVersions, error)
+}
+
 // chartDepartures is the content of a chart's current record.
 type chartDepartures struct {
 	erasurelist.Departures
+	clusterID  string
+	generation uint64 // of that record
 	// checkNoneIsLost returns errDeparted if a recovery may have lost a departure. It asks the archives at most once.
 	checkNoneIsLost func() error
+}
+
+func (s *Store) newDepartureEvidence(ctx context.Context, limit *MemoryLimit) DepartureEvidence {
+	return DepartureEvidence{
+		ClusterID:     s.coordinator.Map().ClusterID,
+		GetGeneration: func(key string) uint64 { return s.coordinator.Map().Recovery.GetGeneration(s.keyring.GetRecordID(key)) },
+		ReadRecord:    func(key string) (Record, error) { return s.ReadWithLimit(ctx, key, limit) },
+		ListVersions: func(key string) (ArchivedVersions, error) {
+			return ListArchivedVersions(ctx, s.GetArchiveClient(), s.keyring, key)
+		},
+	}
 }
 
 func (s *Store) newDepartureLoader(ctx context.Context, limit *MemoryLimit) departureLoader {
@@ -45,18 +66,20 @@ func (s *Store) newDepartureLoader(ctx context.Context, limit *MemoryLimit) depa
 	var departures chartDepartures
 	var err error
 	return func(chartID string) (chartDepartures, error) {
-		once.Do(func() { departures, err = s.readDepartures(ctx, chartID, limit) })
+		once.Do(func() { departures, err = s.newDepartureEvidence(ctx, limit).readDepartures(chartID) })
 		return departures, err
 	}
 }
 
 // readDepartures returns errDeparted for a damaged record, which may have named any version.
-func (s *Store) readDepartures(ctx context.Context, chartID string, limit *MemoryLimit) (departures chartDepartures, err error) {
-	record, err := s.ReadWithLimit(ctx, FormatDeparturesKey(chartID), limit)
+func (e DepartureEvidence) readDepartures(chartID string) (departures chartDepartures, err error) {
+	key := FormatDeparturesKey(chartID)
+	record, err := e.ReadRecord(key)
 	if errors.Is(err, ErrUndecryptable) {
 		return departures, errDeparted
 	}
-	departures.checkNoneIsLost = sync.OnceValue(func() error { return s.checkLostDepartures(ctx, FormatDeparturesKey(chartID), record) })
+	departures.clusterID, departures.generation = e.ClusterID, e.GetGeneration(key)
+	departures.checkNoneIsLost = sync.OnceValue(func() error { return e.checkLostDepartures(key, record) })
 	if err != nil || !record.Exists() {
 		return departures, err
 	}
@@ -67,9 +90,9 @@ func (s *Store) readDepartures(ctx context.Context, chartID string, limit *Memor
 }
 
 // checkLostDepartures returns errDeparted unless current, the record with key, is the last that the archives know from before a recovery.
-func (s *Store) checkLostDepartures(ctx context.Context, key string, current Record) error {
-	archived, err := ListArchivedVersions(ctx, s.GetArchiveClient(), s.keyring, key)
-	generation := s.getKeyGeneration(key)
+func (e DepartureEvidence) checkLostDepartures(key string, current Record) error {
+	archived, err := e.ListVersions(key)
+	generation := e.GetGeneration(key)
 	earlier := slices.DeleteFunc(archived.Versions, func(version ArchivedVersion) bool {
 		return !version.IsCommitted || version.CommitEpoch >= generation
 	})
@@ -84,23 +107,24 @@ func (s *Store) checkLostDepartures(ctx context.Context, key string, current Rec
 	return errDeparted
 }
 
-func (s *Store) getKeyGeneration(key string) uint64 {
-	return s.coordinator.Map().Recovery.GetGeneration(s.keyring.GetRecordID(key))
-}
-
 // checkDepartures is checkFollowsDepartures for every caller but the administrator.
 func (s *Store) checkDepartures(record Record, archived history.Entry, loadDepartures departureLoader) error {
 	if s.coordinator.Identity().Role == pki.RoleAdmin {
 		return nil
 	}
-	return s.checkFollowsDepartures(record, archived, loadDepartures)
+	return checkFollowsDepartures(record, archived, loadDepartures)
 }
 
 // MayPrecedeDeparture reports whether record, a result of ReadArchivedVersion, may be about a patient who has left its chart.
 // commitEpoch is that of its HistoryEntry, which has EffectApplied.
 func (s *Store) MayPrecedeDeparture(ctx context.Context, record Record, commitEpoch uint64) (bool, error) {
+	return s.newDepartureEvidence(ctx, nil).MayPrecedeDeparture(record, commitEpoch)
+}
+
+// MayPrecedeDeparture returns the results of Store.MayPrecedeDeparture.
+func (e DepartureEvidence) MayPrecedeDeparture(record Record, commitEpoch uint64) (bool, error) {
 	archived := history.Entry{ETag: record.Version.ETag(), IsCommitted: true, CommitEpoch: commitEpoch}
-	err := s.checkFollowsDepartures(record, archived, s.newDepartureLoader(ctx, nil))
+	err := checkFollowsDepartures(record, archived, e.readDepartures)
 	if errors.Is(err, errDeparted) {
 		return true, nil
 	}
@@ -108,13 +132,13 @@ func (s *Store) MayPrecedeDeparture(ctx context.Context, record Record, commitEp
 }
 
 // checkFollowsDepartures returns errDeparted unless record, which is the value of archived, has followed every departure from its list.
-func (s *Store) checkFollowsDepartures(record Record, archived history.Entry, loadDepartures departureLoader) error {
+func checkFollowsDepartures(record Record, archived history.Entry, loadDepartures departureLoader) error {
 	chartID := erasurelist.ParseChartID(record.Key)
 	if chartID == "" {
 		return nil
 	}
 	departures, err := loadDepartures(chartID)
-	if err == nil && archived.CommitEpoch < s.getKeyGeneration(FormatDeparturesKey(chartID)) {
+	if err == nil && archived.CommitEpoch < departures.generation {
 		err = departures.checkNoneIsLost()
 	}
 	departure, hasDeparture := departures.Lists[record.Key]
@@ -125,7 +149,7 @@ func (s *Store) checkFollowsDepartures(record Record, archived history.Entry, lo
 	// A failed write can have any ETag, and so can one that a recovery has lost.
 	isCommittedSince := archived.IsCommitted && archived.CommitEpoch >= departure.Generation
 	hasFollowed := archived.ETag == first || (first.Less(archived.ETag) && isCommittedSince)
-	if departure.ClusterID != s.coordinator.Map().ClusterID { // Only a restore can have brought those entries here.
+	if departure.ClusterID != departures.clusterID { // Only a restore can have brought those entries here.
 		hasFollowed = provenance.Decode(record.Plaintext).BackupTime == 0
 	}
 	// An edited entry stays in its list, which is incomplete until that conflict is closed.

@@ -124,6 +124,11 @@ func (s *bindingStage) checkApplicant(ctx context.Context, target identity.Chart
 	if state.IsBlocked() {
 		return nil
 	}
+	isConfirmed := slices.Contains(confirmations, state.ConfirmedDigest)
+	if isConfirmed && target.HasUnrecordedStranger(s.getMemberID(trial), state, request.Record) {
+		return fmt.Errorf("%w: %w: Patient/%s/Patient has an entry of another patient of the source, whose binding a restore "+
+			"has lost; repeat the imports since the backup, or delete that entry", ErrConfirmation, errOccupied, request.ChartID)
+	}
 	others := target.ListOtherPersons(s.getMemberID(trial), state)
 	request.CheckedMembers = describeForeignMembers(s.source.Name, others)
 	err := s.checkAdmission(ctx, request.ChartID, others, state.ConfirmedDigest != 0)
@@ -131,7 +136,7 @@ func (s *bindingStage) checkApplicant(ctx context.Context, target identity.Chart
 	switch {
 	case !request.IsOccupied:
 		return err
-	case slices.Contains(confirmations, state.ConfirmedDigest):
+	case isConfirmed:
 		return fmt.Errorf("%w: %w", ErrConfirmation, err)
 	}
 	return nil

@@ -2,6 +2,7 @@ package fhirimport
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -64,6 +65,27 @@ func TestAdmissionFailsIfAnotherSourceBindsAPatientMeanwhile(t *testing.T) {
 		return write()
 	}
 	_, _, err = c.runImport(t.Context(), confirmation)
+	requireNoError(t, err)
+	c.CheckLists("penicillin")
+}
+
+// unrecorded-stranger: a recovery has lost the ledger and the binding of the patient in the chart's Patient.
+func TestConfirmationJoinsNoPatientThatTheLedgerLacks(t *testing.T) {
+	t.Parallel()
+	c, other := newMemoryCluster(t), newMemoryCluster(t)
+	other.checkConflicts(other.addPatientMap(other.newImport("north", formatPatient(8, "B", 1990)), "8,0"))
+	c.Memory.Records[patientKey] = other.Memory.Records[patientKey]
+	newImport := func() testImport {
+		return c.addPatientMap(c.newImport("north", formatPatient(7, "A", 1940), formatAllergy("a", 7, "penicillin")).markComplete(), "7,0")
+	}
+	_, conflicts, err := c.runImport(t.Context(), newImport())
+	requireNoError(t, err)
+	conflicts = slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool { return conflict.Reason != identityReason })
+	c.checkError(newImport().resolveConflicts(merge.ConfirmIdentity, conflicts...), errOccupied)
+	c.CheckLists("")
+
+	c.Memory.EditValue(patientKey, false, func([]byte) []byte { return nil })
+	_, _, err = c.runImport(t.Context(), newImport().resolveConflicts(merge.ConfirmIdentity, conflicts...))
 	requireNoError(t, err)
 	c.CheckLists("penicillin")
 }

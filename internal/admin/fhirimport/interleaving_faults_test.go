@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -16,9 +17,12 @@ import (
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/erasure"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/requesttable"
@@ -37,7 +41,10 @@ type recoveryModel struct {
 	isSuspended   bool
 	erasedCharts  []int
 	lateKey       string
-	lateWrite     func() error // of a killed command; nil once a fence has decided it
+	lateWrite     func() error   // of a killed command; nil once a fence has decided it
+	archive       *memoryArchive // nil in a model without reverts
+	thefts
+	stateVersions map[string]wire.Version // by source; those that limitShards has seen
 }
 
 // lateWriteStore discards the model's late write when a fence decides it.
@@ -67,11 +74,11 @@ func (m *recoveryModel) checkCharts() {
 		}
 		isNamed := chart.HasListType(envelope.FindListTypes(patient.Provenance), allergyType) || slices.Contains(m.erasedCharts, chartID)
 		switch {
-		case list.IsIncomplete() || (!list.Exists() && isNamed):
+		case m.isSpoiled[chartID] || list.IsIncomplete() || (!list.Exists() && isNamed):
 		case len(codes) == len(persons) && slices.ContainsFunc(persons, func(person string) bool { return person != "D" }):
-			m.violation = fmt.Sprintf("chart %d has %q without allergies, expected one, or no answer", chartID, persons)
+			m.reportChart(chartID, fmt.Sprintf("%q without allergies, expected one, or no answer", persons))
 		case !patient.IsIncomplete() && slices.ContainsFunc(codes, func(code string) bool { return code[0] != codes[0][0] }):
-			m.violation = fmt.Sprintf("chart %d has %q, expected one person's", chartID, codes)
+			m.reportChart(chartID, fmt.Sprintf("%q, expected one person's", codes))
 		}
 	}
 }
@@ -82,8 +89,39 @@ func (m *recoveryModel) useNewCluster() {
 	m.Connection.Records = lateWriteStore{m.Memory, m}
 	m.logPath = filepath.Join(m.t.TempDir(), "erasures.json")
 	m.recoveryCount = 0
+	clear(m.stateVersions)
 	m.lateWrite = nil
 	m.setRecovery(0, false)
+	if m.archive != nil {
+		m.archive = newMemoryArchive(m)
+	}
+}
+
+// limitShards is dropAbsentShards for a restore in progress, which may repeat an erasure and then writes every named shard.
+// It leaves the shards that the model's charts and patients can have, and keeps each state's version and provenance.
+func (m *recoveryModel) limitShards() {
+	for _, source := range []string{"north", "south"} {
+		record := m.Memory.Records[formatSourceKey(source)]
+		if record.Version == m.stateVersions[source] {
+			continue
+		}
+		m.stateVersions[source] = record.Version
+		state, _, err := bulk.DecodeState[sourceState](record.Plaintext)
+		if err != nil || slices.Min(state.Shards[:]) != math.MaxUint8 {
+			continue
+		}
+		state.Shards = plan.ShardSet{}
+		for index := range 3 {
+			state.Shards.AddShard(plan.GetShard(formatKey(index)))
+			state.Shards.AddShard(plan.GetShard(formatListKey(index, patientType)))
+			state.Shards.AddShard(plan.GetPatientShard(fhir.HashPatientID(fmt.Sprint(7 + index))))
+		}
+		value, err := bulk.EncodeState(&state)
+		requireNoError(m.t, err)
+		limited := provenance.Rebind(record.Plaintext, record.Version, record.IsFirstFormat, value, record.Version)
+		record.Value, record.Provenance = limited.Value, limited.Provenance
+		m.Memory.Records[record.Key] = record
+	}
 }
 
 // exportBackup reads a random part of the records before duringExport.
@@ -99,6 +137,7 @@ func (m *recoveryModel) exportBackup(duringExport func()) {
 	}
 	duringExport()
 	m.backups = append(m.backups, export.Finish())
+	m.keepForgeries()
 }
 
 // selectKeys returns about half of the cluster's keys.
@@ -182,7 +221,7 @@ func (m *recoveryModel) erasePatient() {
 	chartID := m.random.IntN(3)
 	patient := m.Memory.Records[formatListKey(chartID, patientType)]
 	persons := m.ListCodes(patient.Key)
-	if len(persons) != 1 || persons[0] == "D" || patient.IsIncomplete() {
+	if len(persons) != 1 || persons[0] == "D" || persons[0] == "T" || patient.IsIncomplete() {
 		return
 	}
 	err := m.runUntilFinished(fmt.Sprint("erase ", chartID), func() error {
@@ -190,10 +229,26 @@ func (m *recoveryModel) erasePatient() {
 		return err
 	})
 	m.erasedCharts = append(m.erasedCharts, chartID)
+	if m.archive != nil && err == nil {
+		m.archive.eraseChart(chartID)
+	}
 	hasOtherChart := slices.ContainsFunc([]int{0, 1, 2}, func(other int) bool {
 		return slices.ContainsFunc(m.listChartCodes(other), func(code string) bool { return code[:1] == persons[0] })
 	})
 	m.isErased[persons[0]] = err == nil && !hasOtherChart // The operator has to erase that chart too.
+}
+
+// addMember changes the first resource of value.
+func (m *recoveryModel) addMember(value []byte) []byte {
+	return []byte(strings.Replace(string(value), `"code"`, fmt.Sprintf(`"x%d":1,"code"`, m.random.Uint32()), 1))
+}
+
+func (m *recoveryModel) hasLateWrite(chartID int) bool {
+	return m.lateWrite != nil && chart.ParsePatientID(m.lateKey) == fmt.Sprint(chartID)
+}
+
+func formatPatientList(chartID int, person string) []byte {
+	return []byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatPerson(chartID, person) + `}]}`)
 }
 
 // writeAsClient registers D in a chart without entries, and otherwise edits the chart's allergies.
@@ -201,18 +256,13 @@ func (m *recoveryModel) writeAsClient() {
 	chartID := m.random.IntN(3)
 	m.t.Log("client", chartID)
 	if len(m.ListCodes(formatKey(chartID))) > 0 {
-		m.Memory.EditValue(formatKey(chartID), false, func(value []byte) []byte {
-			return []byte(strings.Replace(string(value), `"code"`, fmt.Sprintf(`"x%d":1,"code"`, m.random.Uint32()), 1))
-		})
+		m.Memory.EditValue(formatKey(chartID), false, m.addMember)
 		return
 	}
 	// Nothing stops a client that registers D beside another person's entries, which include those of a write in flight.
-	hasLateWrite := m.lateWrite != nil && chart.ParsePatientID(m.lateKey) == fmt.Sprint(chartID)
-	if len(m.listChartCodes(chartID)) == 0 && !m.Memory.Records[formatKey(chartID)].IsIncomplete() && !hasLateWrite {
+	if len(m.listChartCodes(chartID)) == 0 && !m.Memory.Records[formatKey(chartID)].IsIncomplete() && !m.hasLateWrite(chartID) {
 		m.hasSouth = true // No operator would confirm that another patient is D.
-		m.Memory.EditValue(formatListKey(chartID, patientType), false, func([]byte) []byte {
-			return []byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatPerson(chartID, "D/1920") + `}]}`)
-		})
+		m.Memory.EditValue(formatListKey(chartID, patientType), false, func([]byte) []byte { return formatPatientList(chartID, "D/1920") })
 	}
 }
 
@@ -236,8 +286,16 @@ func (m *recoveryModel) runFaultStep() {
 		m.moveCluster, m.erasePatient, m.writeAsClient, m.acceptRestoredLedger,
 		func() { m.exportBackup(func() {}) }, func() { m.exportBackup(m.runStep) },
 	}
+	if m.archive != nil {
+		steps = append(steps, m.writeAsThief, m.writeAsThief, m.writeAsClient, m.revertThief, m.revertThief, m.revertThief)
+	}
+	m.runWithLateWrite(steps[m.random.IntN(len(steps))])
+}
+
+// runWithLateWrite applies the pending write of a killed command after step, and then checks the charts.
+func (m *recoveryModel) runWithLateWrite(step func()) {
 	hadLateWrite := m.lateWrite != nil
-	steps[m.random.IntN(len(steps))]()
+	step()
 	if hadLateWrite && m.lateWrite != nil && m.lateWrite() == nil {
 		m.t.Log("late write of", m.lateKey)
 		m.counts["late write"]++
@@ -247,13 +305,17 @@ func (m *recoveryModel) runFaultStep() {
 	}
 }
 
-// failedSeeds have shown erasure-model-1 to erasure-model-4, late-emptied-list and repeated-undo,
-// and run in addition to those of the flags.
+// failedSeeds have shown erasure-model-1 to erasure-model-4, late-emptied-list, repeated-undo,
+// revert-of-a-chart, revert-of-lost-version and unrecorded-stranger, and run in addition to those of the flags.
 var failedSeeds = []uint64{
 	6100121, 6100319, 6100508, 6100605, 6100804, 6101596, 6101974,
 	6102575, 6102771, 6102775, 6103049, 6104328, 6104435, 6104640, 6104694, 6104764, 6105003, 6107321, 6107385,
 	7101133, 7106452,
+	7200042, 7200072, 7200090, 7200384, 7200619, 7200765, 7200811,
 }
+
+// firstRevertSeed is the lowest seed whose model has a thief and reverts. The lower ones keep their sequences.
+const firstRevertSeed = 7200000
 
 // TestNoSequenceOfFaultsGivesAWrongChart continues after a failed seed, so that a campaign gives a failure rate.
 func TestNoSequenceOfFaultsGivesAWrongChart(t *testing.T) {
@@ -264,24 +326,43 @@ func TestNoSequenceOfFaultsGivesAWrongChart(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		seeds = append(seeds, seed)
 	}
+	for seed := uint64(firstRevertSeed); seed < firstRevertSeed+min(*seedCount/3, 20) && *firstSeed == 0; seed++ {
+		seeds = append(seeds, seed)
+	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			m := &recoveryModel{interleavingModel: &interleavingModel{
 				historyRunner: &historyRunner{testCluster: &testCluster{t: t}, imports: map[string]testImport{}},
 				random:        rand.New(rand.NewPCG(seed, 0)), hasPatients: true, codes: map[string][]string{}, lastRun: "1", counts: counts,
 				isErased: map[string]bool{},
-			}}
+			}, stateVersions: map[string]wire.Version{}}
 			m.afterWrite = m.checkCharts
 			m.restore = m.overwriteRecords
 			m.onKill = func(key string, write func() error) { m.lateKey, m.lateWrite = key, write }
+			if seed >= firstRevertSeed {
+				m.archive = &memoryArchive{}
+				m.afterWrite = func() {
+					m.limitShards()
+					m.checkCharts()
+				}
+			}
 			m.useNewCluster()
 			_, _, err := m.runImport(t.Context(), m.parseImport("north", m.formatExport("7:0,8:1", true)))
 			requireNoError(t, err)
 			m.exportBackup(func() {})
 			for step := 0; step < 8 && !m.isSuspended; step++ {
+				if m.archive != nil && step == int(seed%6) {
+					m.runWithLateWrite(m.writeAsThief)
+				}
 				m.runFaultStep()
+			}
+			if m.archive != nil && !m.isSuspended {
+				m.runWithLateWrite(m.revertThief)
 			}
 		})
 	}
 	checkStepCounts(t, counts, "import", "unbind", "restore", "erase", "recovery", "move", "kill")
+	if seeds[len(seeds)-1] >= firstRevertSeed {
+		checkStepCounts(t, counts, "restored")
+	}
 }

@@ -263,6 +263,10 @@ func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []
 		isExpected := slices.Contains(allowed, getCause(conflict)) || getCause(conflict) == bothChanged &&
 			m.isUnexplained[listedCode{conflict.Key, conflict.Resource}] && strings.HasPrefix(conflict.Digests, fhir.Digest{}.String())
 		isExpected = isExpected || (m.mayHaveGaps && isGap(conflict)) || followsRemovedPatient(conflict, conflicts)
+		if m.followsUnorderedMedication(conflict, conflicts) { // A pin counts as an edit of its list.
+			isExpected = true
+			m.editedChartIDs = append(m.editedChartIDs, path.Base(path.Dir(conflict.Key)))
+		}
 		for entry := range m.isEdited {
 			isExpected = isExpected || getCause(conflict) == bothChanged && conflict.Key == entry.key &&
 				conflict.Resource == getResourceName(entry.code) && expected[listedCode{entry.key, entry.code + editSuffix}] == 0
@@ -278,6 +282,13 @@ func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []
 func followsRemovedPatient(conflict merge.Conflict, conflicts []merge.Conflict) bool {
 	return conflict.Detail == merge.DetailPatientRemoved && slices.ContainsFunc(conflicts, func(other merge.Conflict) bool {
 		return other.Key == path.Dir(conflict.Key)+"/Patient" && strings.HasSuffix(other.Digests, fhir.Digest{}.String())
+	})
+}
+
+// followsUnorderedMedication reports whether conflict is the pin of a prescription whose Medication has a withheld version.
+func (m *operatorModel) followsUnorderedMedication(conflict merge.Conflict, conflicts []merge.Conflict) bool {
+	return conflict.Reason == bothChanged && slices.ContainsFunc(conflicts, func(other merge.Conflict) bool {
+		return other.Reason == unordered && other.Resource == m.resources[conflict.Resource].medication
 	})
 }
 

@@ -84,7 +84,7 @@ func ListReadsOfPatient(ctx context.Context, store *records.Store, cluster *bulk
 
 // ListReadsByClient lists the reads with the certificates of one ID.
 func ListReadsByClient(ctx context.Context, store *records.Store, clientID string, since time.Time) (Report, error) {
-	report, err := listRows(ctx, store.GetArchiveClient(), since, history.Subject{Index: history.ReadsByClient, Name: clientID})
+	report, err := listRows(ctx, store, since, history.Subject{Index: history.ReadsByClient, Name: clientID})
 	if err != nil {
 		return Report{}, err
 	}
@@ -100,14 +100,19 @@ func ListChanges(ctx context.Context, store *records.Store, clientID string, sin
 	return report, report.readKeys(ctx, store)
 }
 
-func listChangeRows(ctx context.Context, store *records.Store, clientID string, since time.Time) (Report, error) {
-	return listRows(ctx, store.GetArchiveClient(), since,
+// activityLister is a history.Client or a RevertStore.
+type activityLister interface {
+	ListActivity(ctx context.Context, query history.ActivityQuery) ([]history.Event, []history.Interval, error)
+}
+
+func listChangeRows(ctx context.Context, archives activityLister, clientID string, since time.Time) (Report, error) {
+	return listRows(ctx, archives, since,
 		history.Subject{Index: history.WritesByClient, Name: clientID},
 		history.Subject{Index: history.WritesByClient},
 		history.Subject{Index: history.AnnouncementsByClient, Name: clientID})
 }
 
-func listRows(ctx context.Context, archives history.Client, since time.Time, subjects ...history.Subject) (Report, error) {
+func listRows(ctx context.Context, archives activityLister, since time.Time, subjects ...history.Subject) (Report, error) {
 	events, gaps, err := archives.ListActivity(ctx, history.ActivityQuery{Subjects: subjects, Since: since})
 	report := Report{Rows: []Row{}, Gaps: gaps}
 	for _, event := range events {

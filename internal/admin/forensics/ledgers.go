@@ -33,7 +33,7 @@ func checkLedgers(ctx context.Context, ledgers LedgerGuard, planned *step) error
 }
 
 // checkDepartures makes planned a conflict if its target may have the entries of a patient who has left the chart since.
-func checkDepartures(ctx context.Context, store *records.Store, planned *step, target records.Record, commitEpoch uint64) error {
+func checkDepartures(ctx context.Context, store RevertStore, planned *step, target records.Record, commitEpoch uint64) error {
 	if !planned.restoresEntries {
 		return nil
 	}

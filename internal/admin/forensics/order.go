@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 // This file orders the writes of a revert. The FHIR API takes a known patient's absent or empty list for a true one.
@@ -22,9 +23,25 @@ type step struct {
 	base, target   wire.Version // the current version, and the one to restore
 	baseProvenance provenance.Provenance
 	targetTime     time.Time
+	changedAt      time.Time // of the client's first version
 	// These say whether base and target are Bundles with an entry.
 	hasEntries, restoresEntries bool
 	isUnreadable                bool // its key is unknown, so it may belong to any chart
+	removesPerson               bool // so its conflict stops every write of its chart
+
+	// These are set only in a result of newRemoval.
+	successor      *step
+	keptProvenance []byte
+}
+
+// newRemoval returns a step that deletes current, the base of patient, so that the chart names nobody while its lists change.
+func newRemoval(patient *step, current records.Record) *step {
+	removal := &step{
+		RevertedRecord: RevertedRecord{Record: patient.Record, Key: patient.Key, Outcome: OutcomeDeleted},
+		base:           patient.base, hasEntries: true, removesPerson: true, successor: patient, keptProvenance: current.Provenance,
+	}
+	patient.hasEntries = false
+	return removal
 }
 
 func (s *step) isWriteDue() bool { return s.Outcome == OutcomeRestored || s.Outcome == OutcomeDeleted }
@@ -46,17 +63,18 @@ func (s *step) getPhase() chart.WritePhase {
 	}
 }
 
-// executeSteps calls write, concurrently within a phase, for each step that is due. write may make its step a conflict.
-func executeSteps(ctx context.Context, steps []*step, write func(context.Context, *step) error) error {
+// executeSteps calls write, up to writerCount times at once within a phase, for each step that is due. write may make its step a conflict.
+func executeSteps(ctx context.Context, steps []*step, writerCount int, write func(context.Context, *step) error) error {
 	var phases [chart.PhaseCount][]*step
 	for _, next := range steps {
 		phases[next.getPhase()] = append(phases[next.getPhase()], next)
 	}
 	conflictKeys := map[string]string{} // of the earlier phases, by patient ID
+	keepsPerson := map[string]bool{}    // by patient ID
 	hasUnreadable := slices.ContainsFunc(steps, func(s *step) bool { return s.isUnreadable })
 	for current, phaseSteps := range phases {
 		writes, writeCtx := errgroup.WithContext(ctx)
-		writes.SetLimit(concurrency)
+		writes.SetLimit(writerCount)
 		for _, next := range phaseSteps {
 			conflictKey := conflictKeys[chart.ParsePatientID(next.Key)]
 			mayEmptyList := !next.restoresEntries || chart.WritePhase(current) == chart.PhasePatients
@@ -64,6 +82,8 @@ func executeSteps(ctx context.Context, steps []*step, write func(context.Context
 			case !next.isWriteDue():
 			case conflictKey != "" && mayEmptyList:
 				next.setConflict(fmt.Sprintf("%q is a conflict, and a list of that patient might read as empty", conflictKey))
+			case keepsPerson[chart.ParsePatientID(next.Key)]:
+				next.setConflict("the chart's Patient is a conflict, and may name another person")
 			case hasUnreadable && mayEmptyList && chart.ParsePatientID(next.Key) != "":
 				next.setConflict("another record cannot be read, and a list of this patient might read as empty")
 			default:
@@ -81,6 +101,7 @@ func executeSteps(ctx context.Context, steps []*step, write func(context.Context
 		for _, next := range phaseSteps {
 			if patientID := chart.ParsePatientID(next.Key); next.Outcome == OutcomeConflict && patientID != "" {
 				conflictKeys[patientID] = next.Key
+				keepsPerson[patientID] = keepsPerson[patientID] || next.removesPerson
 			}
 		}
 	}

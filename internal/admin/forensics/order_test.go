@@ -40,7 +40,7 @@ func TestRevertNeverLeavesAKnownPatientWithoutAList(t *testing.T) {
 	} {
 		var mutex sync.Mutex
 		var writtenKeys []string
-		err := executeSteps(t.Context(), test.steps, func(_ context.Context, next *step) error {
+		err := executeSteps(t.Context(), test.steps, concurrency, func(_ context.Context, next *step) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if next.Key == test.contestedKey {
@@ -68,7 +68,7 @@ func TestUnreadableRecordStopsOnlyTheWritesThatMayEmptyAList(t *testing.T) {
 		{RevertedRecord: RevertedRecord{Key: "Patient/2/Goal", Outcome: OutcomeRestored}, restoresEntries: true},
 		{RevertedRecord: RevertedRecord{Key: "note", Outcome: OutcomeDeleted}},
 	}
-	if err := executeSteps(t.Context(), steps, func(context.Context, *step) error { return nil }); err != nil {
+	if err := executeSteps(t.Context(), steps, concurrency, func(context.Context, *step) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	for index, expected := range []Outcome{OutcomeConflict, OutcomeConflict, OutcomeRestored, OutcomeDeleted} {

@@ -49,6 +49,8 @@ type plan struct {
 	outcome Outcome
 	reason  string               // of a conflict
 	target  records.HistoryEntry // the version to restore
+	// changedAt is the time of the client's first version.
+	changedAt time.Time
 }
 
 func newConflict(reason string) plan { return plan{outcome: OutcomeConflict, reason: reason} }
@@ -85,10 +87,15 @@ func (s suspicion) isReverted(entries []records.HistoryEntry) bool {
 		}
 		actor = s.formatRevertActor(entry.Version.String())
 	}
-	return slices.ContainsFunc(entries[:firstIndex], func(entry records.HistoryEntry) bool {
-		isByAdmin := entry.IsWriterVerified && entry.Writer == s.adminID && entry.Effect == records.EffectApplied
-		return isByAdmin && slices.Equal(entry.Authors, []records.Author{{Client: s.adminID, Actor: actor}})
-	})
+	return slices.ContainsFunc(entries[:firstIndex], func(entry records.HistoryEntry) bool { return s.isByRevert(entry, actor) })
+}
+
+// formatRemovalActor returns the actor of a result of newRemoval.
+func (s suspicion) formatRemovalActor() string { return "first step of the revert of " + s.clientID }
+
+func (s suspicion) isByRevert(entry records.HistoryEntry, actor string) bool {
+	isByAdmin := entry.IsWriterVerified && entry.Writer == s.adminID && entry.Effect == records.EffectApplied
+	return isByAdmin && slices.Equal(entry.Authors, []records.Author{{Client: s.adminID, Actor: actor}})
 }
 
 // isSolelyByClient is false for a version with another client's patch, even as its only one, and for a version whose authors are unknown.
@@ -102,8 +109,8 @@ func (s suspicion) isSolelyByClient(entry records.HistoryEntry) bool {
 	return isVerified && !entry.Time.IsZero() && hasKnownAuthors && !hasOtherAuthor && !entry.HasOmittedAuthors
 }
 
-// planRevert restores a version only if all later ones are the client's alone, or rewrites of those. found has every
-// listed version and, unless its Next is zero, an unlisted one below them.
+// planRevert restores a version only if all later ones are the client's alone, rewrites of those, or an interrupted
+// revert's removal. found has every listed version and, unless its Next is zero, an unlisted one below them.
 func (s suspicion) planRevert(current wire.Version, found records.History) plan {
 	entries := found.Entries
 	if s.isReverted(entries) {
@@ -116,7 +123,7 @@ func (s suspicion) planRevert(current wire.Version, found records.History) plan 
 	for index, entry := range entries {
 		if s.isSolelyByClient(entry) {
 			ownCount = index + 1
-		} else if !entry.IsRewrite || s.isListed(entry) {
+		} else if (!entry.IsRewrite && !s.isByRevert(entry, s.formatRemovalActor())) || s.isListed(entry) {
 			break
 		}
 	}
@@ -124,15 +131,14 @@ func (s suspicion) planRevert(current wire.Version, found records.History) plan 
 	if len(earlier) > 0 && s.isListed(earlier[0]) {
 		return newConflict("a version is unverified, has other authors too, or is not kept")
 	}
-	// After a recovery from lost disks, the current version can be below the lost ones.
-	isCurrent := func(entry records.HistoryEntry) bool { return entry.Version == current }
-	if !slices.ContainsFunc(own, isCurrent) || slices.ContainsFunc(earlier, s.isListed) {
+	if !s.hasClientsValue(current, own) || slices.ContainsFunc(earlier, s.isListed) {
 		return newConflict("another client has written after the change")
 	}
 	result := plan{outcome: OutcomeDeleted}
 	if len(earlier) > 0 {
 		result = plan{outcome: OutcomeRestored, target: earlier[0]}
 	}
+	result.changedAt = own[ownCount-1].Time
 	hasGap := slices.ContainsFunc(found.Gaps, func(gap history.Interval) bool { return gap.To.After(result.target.Time) })
 	if hasGap || slices.ContainsFunc(own, func(entry records.HistoryEntry) bool { return entry.IsBaseMissing }) {
 		return newConflict("the history has a gap, or lacks the replaced version")
@@ -147,12 +153,39 @@ func (s suspicion) planRevert(current wire.Version, found records.History) plan 
 		return newConflict("the archives have no earlier value")
 	case result.outcome == OutcomeRestored && result.target.Effect != records.EffectApplied:
 		return newConflict("the earlier version may not have taken effect")
+	case result.outcome == OutcomeRestored && (isFirstWrite || mayBeLost(own, earlier)):
+		return newConflict("a recovery may have lost the earlier version before the change")
 	case !hasEverySuccessor(entries[:min(ownCount+1, len(entries))], current, found):
 		return newConflict("the earlier version precedes the archives' coverage, so another write may have followed it")
 	case s.mayHideAuthors(own[ownCount-1], result.target):
 		return newConflict("another client has announced a change, which the client's versions may include")
 	}
 	return result
+}
+
+// hasClientsValue reports whether current is one of the client's versions in own, or descends from one through the others.
+// After a recovery from lost disks, the current version can be below or between the lost ones.
+func (s suspicion) hasClientsValue(current wire.Version, own []records.HistoryEntry) bool {
+	for _, entry := range own {
+		if entry.Version == current {
+			if s.isListed(entry) {
+				return true
+			}
+			current = entry.Base
+		}
+	}
+	return false
+}
+
+// mayBeLost reports whether own may have replaced another version than earlier[0].
+// A recovery starts again from a lower version, so a lost one can be the next below own.
+func mayBeLost(own, earlier []records.HistoryEntry) bool {
+	target := earlier[0]
+	isBelowTarget := func(entry records.HistoryEntry) bool { return !entry.Base.IsZero() && entry.Base.Less(target.Version) }
+	followsTarget := func(entry records.HistoryEntry) bool {
+		return entry.Effect == records.EffectApplied && entry.CommitEpoch > target.CommitEpoch && entry.Time.After(target.Time)
+	}
+	return slices.ContainsFunc(own, isBelowTarget) || (own[len(own)-1].Base.IsZero() && slices.ContainsFunc(earlier, followsTarget))
 }
 
 // hasEverySuccessor reports whether entries provably have every version that has taken effect since the last of them.

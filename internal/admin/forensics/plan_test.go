@@ -38,7 +38,8 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 		}},
 		"0.6 user-2: later rewrite": {OutcomeRestored, func(own, _ *records.HistoryEntry, found *records.History, s *suspicion) {
 			rewrite := records.HistoryEntry{Version: own.Version, Effect: records.EffectApplied, Writer: "importer", IsRewrite: true}
-			own.Version = wire.Version{Counter: 1, Sequence: 1}
+			own.Version = wire.Version{Counter: 1, Sequence: 2}
+			rewrite.Base = own.Version
 			s.actions = map[string]Action{own.Version.String(): ActionWrite}
 			found.Entries = append([]records.HistoryEntry{rewrite}, found.Entries...)
 		}},
@@ -57,6 +58,16 @@ func TestRevertRestoresOnlyBeneathTheClientsOwnVersions(t *testing.T) {
 			own.Version.Counter, earlier.Version.Counter = 9, 8
 			s.actions[own.Version.String()] = ActionWrite
 		}},
+		"revert-of-lost-version: the client has replaced a lower version": {OutcomeConflict,
+			func(own, _ *records.HistoryEntry, _ *records.History, _ *suspicion) {
+				own.Base = wire.Version{Sequence: 1}
+			}},
+		"revert-of-lost-version: a lower version has a later epoch": {OutcomeConflict,
+			func(_, earlier *records.HistoryEntry, found *records.History, _ *suspicion) {
+				restored := *earlier
+				restored.Version, restored.CommitEpoch, restored.Time = wire.Version{Sequence: 1}, 3, writtenAt.Add(time.Second)
+				found.Entries = append(found.Entries, restored)
+			}},
 		"announcement": {OutcomeConflict, func(_, _ *records.HistoryEntry, _ *records.History, s *suspicion) { s.hasAnnouncement = true }},
 		// 0.6 listed-8
 		"another client's announcement": {OutcomeConflict, func(own, _ *records.HistoryEntry, _ *records.History, s *suspicion) {

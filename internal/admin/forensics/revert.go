@@ -21,12 +21,27 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
+// RevertStore is the part of *records.Store that Revert uses.
+type RevertStore interface {
+	activityLister
+	GetClientID() string
+	GetRecordID(key string) wire.RecordID
+	FenceRecordByID(ctx context.Context, id wire.RecordID) (wire.Version, error)
+	ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error)
+	ReadHistoryByID(ctx context.Context, id wire.RecordID, request records.HistoryRequest) (records.History, error)
+	ReadArchivedVersionByID(ctx context.Context, id wire.RecordID, version wire.Version) (records.Record, error)
+	MayPrecedeDeparture(ctx context.Context, record records.Record, commitEpoch uint64) (bool, error)
+	ReplaceWithGuard(ctx context.Context, actor string, base wire.Version, plaintext envelope.Plaintext, guard func() error) (wire.Version, error)
+}
+
 // RevertOptions select the changes to revert.
 type RevertOptions struct {
 	ClientID string
 	Since    time.Time
 	IsDryRun bool
 	Ledgers  LedgerGuard
+	// Concurrency is the most records to plan or write at once. The default is 64.
+	Concurrency int
 	// CheckWrite is the records.WriteRequest.Guard of each write. A dry run needs none.
 	CheckWrite func(context.Context) error
 }
@@ -85,7 +100,8 @@ func CheckRevoked(admin config.Client, clientID string) error {
 
 // Revert restores each record whose latest versions are only the client's. Each write is
 // conditional, so it loses no concurrent edit. An interrupted call may be repeated.
-func Revert(ctx context.Context, store *records.Store, options RevertOptions) (RevertReport, error) {
+func Revert(ctx context.Context, store RevertStore, options RevertOptions) (RevertReport, error) {
+	options.Concurrency = cmp.Or(options.Concurrency, concurrency)
 	changes, err := listChangeRows(ctx, store, options.ClientID, options.Since)
 	if err != nil {
 		return RevertReport{}, err
@@ -109,7 +125,7 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 	ids := changes.listRecords()
 	steps := make([]*step, len(ids))
 	plans, planCtx := errgroup.WithContext(ctx)
-	plans.SetLimit(concurrency)
+	plans.SetLimit(options.Concurrency)
 	for index, id := range ids {
 		plans.Go(func() (err error) {
 			steps[index], err = planStep(planCtx, store, id, suspicions[id], options.IsDryRun)
@@ -126,7 +142,11 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 		return RevertReport{}, err
 	}
 	steps = slices.DeleteFunc(steps, func(planned *step) bool { return planned == nil })
-	err = executeSteps(ctx, steps, func(ctx context.Context, next *step) error {
+	removals, err := checkCharts(ctx, store, options, steps)
+	if err != nil {
+		return RevertReport{}, err
+	}
+	err = executeSteps(ctx, slices.Concat(removals, steps), options.Concurrency, func(ctx context.Context, next *step) error {
 		if options.IsDryRun {
 			return nil
 		}
@@ -141,9 +161,9 @@ func Revert(ctx context.Context, store *records.Store, options RevertOptions) (R
 }
 
 // addOtherAnnouncements sets otherAnnouncedAt in suspicions.
-func addOtherAnnouncements(ctx context.Context, store *records.Store, since time.Time, suspicions map[wire.RecordID]suspicion) error {
+func addOtherAnnouncements(ctx context.Context, store RevertStore, since time.Time, suspicions map[wire.RecordID]suspicion) error {
 	subject := history.Subject{Index: history.AnnouncementsOfAllClients}
-	announcements, err := listRows(ctx, store.GetArchiveClient(), since.Add(-maxAnnouncementWait), subject)
+	announcements, err := listRows(ctx, store, since.Add(-maxAnnouncementWait), subject)
 	for _, row := range announcements.Rows { // by time
 		if s, isSuspect := suspicions[row.Record]; isSuspect && row.Client != s.clientID {
 			s.otherAnnouncedAt = row.Time
@@ -154,7 +174,7 @@ func addOtherAnnouncements(ctx context.Context, store *records.Store, since time
 }
 
 // readBase first decides the record's unfinished writes, because those could replace a value that the plan keeps.
-func readBase(ctx context.Context, store *records.Store, id wire.RecordID, isDryRun bool) (records.Record, error) {
+func readBase(ctx context.Context, store RevertStore, id wire.RecordID, isDryRun bool) (records.Record, error) {
 	if !isDryRun {
 		if _, err := store.FenceRecordByID(ctx, id); err != nil {
 			return records.Record{}, err
@@ -164,7 +184,7 @@ func readBase(ctx context.Context, store *records.Store, id wire.RecordID, isDry
 }
 
 // planStep returns nil if all listed versions of the record precede s.since.
-func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion, isDryRun bool) (*step, error) {
+func planStep(ctx context.Context, store RevertStore, id wire.RecordID, s suspicion, isDryRun bool) (*step, error) {
 	// The write's condition is a version from before the history, so the plan has seen every version that the write replaces.
 	current, err := readBase(ctx, store, id, isDryRun)
 	if isUnreadable(ctx, err) {
@@ -189,6 +209,7 @@ func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s sus
 		base:           current.Version,
 		target:         p.target.Version,
 		targetTime:     p.target.Time,
+		changedAt:      p.changedAt,
 		baseProvenance: provenance.Decode(current.Plaintext),
 		hasEntries:     chart.HasEntries(current.Value),
 	}
@@ -213,7 +234,13 @@ func planStep(ctx context.Context, store *records.Store, id wire.RecordID, s sus
 	return planned, nil
 }
 
-func writeStep(ctx context.Context, store *records.Store, planned *step, s suspicion, options RevertOptions) error {
+func writeStep(ctx context.Context, store RevertStore, planned *step, s suspicion, options RevertOptions) error {
+	if planned.successor != nil {
+		removed := envelope.Plaintext{Deleted: true, Provenance: planned.keptProvenance}
+		version, err := replaceBase(ctx, store, planned, s.formatRemovalActor(), removed, options)
+		planned.successor.base = version
+		return err
+	}
 	restored := envelope.Plaintext{Deleted: true}
 	if planned.Outcome == OutcomeRestored {
 		earlier, err := store.ReadArchivedVersionByID(ctx, planned.Record, planned.target)
@@ -223,22 +250,29 @@ func writeStep(ctx context.Context, store *records.Store, planned *step, s suspi
 		restored = provenance.ClearBackupTime(earlier.Plaintext)
 	}
 	restored = provenance.InheritMarks(restored, planned.baseProvenance)
-	restored.Key = planned.Key
-	restored.Writer = s.adminID
 	if err := options.Ledgers.PrepareWrite(ctx, planned.Key, planned.baseProvenance, provenance.Decode(restored)); err != nil {
 		return err
 	}
-	guard := func() error { return options.CheckWrite(ctx) }
-	_, err := store.ReplaceWithGuard(ctx, s.formatRevertActor(planned.Detail), planned.base, restored, guard)
-	if errors.Is(err, records.ErrConflict) {
-		planned.setConflict("another client has written meanwhile")
-		return nil
-	}
+	_, err := replaceBase(ctx, store, planned, s.formatRevertActor(planned.Detail), restored, options)
 	return err
 }
 
+// replaceBase stores plaintext, or makes planned a conflict if its base is no longer the current version.
+func replaceBase(
+	ctx context.Context, store RevertStore, planned *step, actor string, plaintext envelope.Plaintext, options RevertOptions,
+) (wire.Version, error) {
+	plaintext.Key = planned.Key
+	plaintext.Writer = store.GetClientID()
+	version, err := store.ReplaceWithGuard(ctx, actor, planned.base, plaintext, func() error { return options.CheckWrite(ctx) })
+	if errors.Is(err, records.ErrConflict) {
+		planned.setConflict("another client has written meanwhile")
+		return wire.Version{}, nil
+	}
+	return version, err
+}
+
 // readSuspectHistory reads until it has an entry below every listed version.
-func readSuspectHistory(ctx context.Context, store *records.Store, id wire.RecordID, s suspicion) (whole records.History, err error) {
+func readSuspectHistory(ctx context.Context, store RevertStore, id wire.RecordID, s suspicion) (whole records.History, err error) {
 	for remainingCount := len(s.actions); ; {
 		found, err := store.ReadHistoryByID(ctx, id, records.HistoryRequest{Before: whole.Next})
 		if err != nil && !errors.Is(err, records.ErrIncomplete) {

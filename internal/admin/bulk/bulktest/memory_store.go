@@ -2,8 +2,10 @@ package bulktest
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/envelope"
@@ -17,10 +19,32 @@ type MemoryStore struct {
 	bulk.RecordStore // nil; for the methods that only export uses
 	// InterceptWrite, if not nil, runs in place of each conditional write. It may call write at any later time, or never.
 	InterceptWrite func(key string, write func() error) error
+	// ObserveWrite, if not nil, gets each stored record and the version that it replaces. It must not call s.
+	// Each new version then has its own Digest, so it differs from a lost version in the same slot.
+	ObserveWrite func(record records.Record, base wire.Version)
+	// KeepsMarks gives a blind write of EditValue the envelope.EraseProvenance of its base, as a client does for a chart's list.
+	KeepsMarks bool
 
 	mutex     sync.Mutex
 	Records   map[string]records.Record
 	LastSlots map[string]wire.Version // of each record's conditional writes
+
+	digestCount atomic.Uint64
+}
+
+func (s *MemoryStore) addDigest(slot wire.Version) wire.Version {
+	if s.ObserveWrite != nil {
+		binary.BigEndian.PutUint64(slot.Digest[:], s.digestCount.Add(1))
+	}
+	return slot
+}
+
+// storeRecord requires s.mutex.
+func (s *MemoryStore) storeRecord(record records.Record) {
+	if s.ObserveWrite != nil {
+		s.ObserveWrite(record, s.Records[record.Key].Version)
+	}
+	s.Records[record.Key] = record
 }
 
 // VisitRecords is the bulk.Cluster.ScanRecords of s.
@@ -42,14 +66,15 @@ func (s *MemoryStore) Read(ctx context.Context, key string) (records.Record, err
 
 // Replace is a conditional write.
 func (s *MemoryStore) Replace(_ context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	successor := base.NextSlot()
+	successor := s.addDigest(base.NextSlot())
 	write := func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.Records[plaintext.Key].Version != base {
 			return records.ErrConflict
 		}
-		s.Records[plaintext.Key], s.LastSlots[plaintext.Key] = records.Record{Version: successor, Plaintext: plaintext}, successor
+		s.storeRecord(records.Record{Version: successor, Plaintext: plaintext})
+		s.LastSlots[plaintext.Key] = base.NextSlot()
 		return nil
 	}
 	if s.InterceptWrite != nil {
@@ -108,10 +133,13 @@ func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []by
 	if !isBlind {
 		next.Version, next.Provenance = current.Version.NextSlot(), current.Provenance
 		s.LastSlots[key] = next.Version
+	} else if s.KeepsMarks && (current.IsIncomplete() || envelope.FindListTypes(current.Provenance) != envelope.ListTypes{}) {
+		next.Provenance = envelope.EraseProvenance(current.Provenance)
 	}
 	next.Key, next.Writer, next.Value = key, "clinician", change(current.Value)
 	if next.Deleted = next.Value == nil; current.Exists() || !next.Deleted {
-		s.Records[key] = next
+		next.Version = s.addDigest(next.Version)
+		s.storeRecord(next)
 	}
 }
 
