@@ -253,6 +253,11 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			lookupErr = cmp.Or(lookupErr, err)
 			return isKept
 		},
+		HasLaterPatient: func(isOpen bool) bool {
+			hasLater, err := b.hasLaterPatient(ctx, list.Key, isOpen)
+			lookupErr = cmp.Or(lookupErr, err)
+			return hasLater
+		},
 		HasRemovedPatient: func() bool {
 			patient, err := b.ReadIfDecryptable(ctx, chart.FormatPatientKey(chart.ParsePatientID(list.Key)))
 			lookupErr = cmp.Or(lookupErr, err)

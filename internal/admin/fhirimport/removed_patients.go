@@ -1,9 +1,12 @@
 package fhirimport
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/chart"
 )
 
@@ -23,6 +26,32 @@ func (r *importRun) keepsRemovedPatient(ctx context.Context, key string) (bool, 
 	}
 	shard, _, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, getPatientKeyShard(chartID)))
 	return shard.Ledgers[patientKey].KeepsRemovedPatient(), err
+}
+
+// hasLaterPatient implements merge.Input.HasLaterPatient for the list with key.
+func (r *importRun) hasLaterPatient(ctx context.Context, key string, isOpen bool) (bool, error) {
+	if !r.awaitsRepeatedImports() && !isOpen {
+		return false, nil
+	}
+	chartID := chart.ParsePatientID(key)
+	patientKey := chart.FormatPatientKey(chartID)
+	patient, err := r.ReadIfDecryptable(ctx, patientKey)
+	isOwn := func(entry *fhir.Entry) bool { return entry.GetSourceName() == r.source.Name }
+	if err != nil || !slices.ContainsFunc(cmp.Or(fhir.ParseBundle(patient.Value), fhir.NewBundle()).Entries, isOwn) {
+		return false, err
+	}
+	shard, _, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, getPatientKeyShard(chartID)))
+	ledger := shard.Ledgers[patientKey]
+	if len(ledger.Rows) == 0 { // The ledger has lost the run that stored the Patient, so no command removes that entry.
+		return true, err
+	}
+	for _, row := range ledger.Rows {
+		isLater := isOpen || (r.source.IsUndo && row.RunNumber > r.undoneRun && !r.state.isUndone(row.RunNumber))
+		if isLater && r.awaitsRepeatedImports() && ledger.StatesPatient() { // keepsRemovedPatient covers the other ledgers.
+			return true, err
+		}
+	}
+	return false, err
 }
 
 // selectRemovedPatients returns the lists that passRemovedPatients stores. A dry run only notes what it would store.

@@ -34,6 +34,7 @@ const (
 	DetailIncomplete        = "the export has it redacted, without content, or without a literal reference to its patient"
 	DetailUnstored          = "the list lacks resources that it could not take earlier; import them again"
 	DetailPatientRemoved    = "the list has lost the entries of a patient whom the source has removed or withheld, but whose Patient stays"
+	DetailPatientAhead      = "the list was emptied after a restore, but its Patient is from a later run; repeat the imports since the backup"
 	DetailNotBundle         = "the value is not a FHIR Bundle; correct or delete the record"
 	DetailTooLarge          = "the merged list would exceed 4 MiB"
 	DetailUndecryptable     = "the secrets do not decrypt the record"

@@ -100,6 +100,9 @@ type Input struct {
 	IsSlotUnused    func(slot wire.Version) bool // see records.Store.IsSlotUnused
 	// KeepsRemovedPatient is Ledger.KeepsRemovedPatient for the Patient of the list's chart, after the command. It may be nil.
 	KeepsRemovedPatient func() bool
+	// HasLaterPatient reports whether the Patient of the list's chart is from a run that a restore may have taken from the list.
+	// isOpen means that the list has that conflict already. It may be nil.
+	HasLaterPatient func(isOpen bool) bool
 	// HasRemovedPatient reports whether the Patient list of the list's chart has lost its last entry. It may be nil.
 	HasRemovedPatient func() bool
 	// MayBeOtherSourcesList reports whether the cluster has another source, and the chart's Patient names the list. It may be nil.
@@ -257,6 +260,7 @@ func (m *merger) mergeRows() {
 	m.checkMedicationVersions()
 	m.checkMergedPatients()
 	m.checkRemovedPatient()
+	m.checkLaterPatient()
 	m.checkTruncation()
 	m.updateIncompleteMark()
 }

@@ -41,6 +41,18 @@ func (m *merger) checkRemovedPatient() {
 	}
 }
 
+// checkLaterPatient reports a list that was emptied while the ledger is restored, if the chart's Patient is from a later run.
+func (m *merger) checkLaterPatient() {
+	if !m.isPatientList() || chart.IsPatientKey(m.Key) || m.HasLaterPatient == nil {
+		return
+	}
+	isOpen := slices.ContainsFunc(m.Ledger.Conflicts, func(conflict Conflict) bool { return conflict.Detail == DetailPatientAhead })
+	isEmptied := (isOpen && !m.result.Ledger.HasResources()) || m.hasLostAllResources()
+	if isEmptied && m.HasLaterPatient(isOpen) {
+		m.reportCondition(Conflict{Reason: ReasonOutOfDate, Detail: DetailPatientAhead})
+	}
+}
+
 // hasLostAllResources reports whether the source has no resource left for the list, which has lost an entry of it.
 func (m *merger) hasLostAllResources() bool {
 	hasLostEntry := false
