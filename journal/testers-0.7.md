@@ -61,4 +61,3 @@ The earlier copies were not run again at that commit.
 - **Disks:** `settle` shows no trace of a missed write. `recover` can name a server that was down for under 5 s of a listing, if a lost request times out after that limit.
 - **History:** a flipped bit in the last record of a compacted `MANIFEST`.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
-  One seed of the twin fuzzer, 9102, has an undiagnosed conflict. The operator's model is outdated at seed 64, which CI does not run.
