@@ -21,6 +21,7 @@ Each tester was a model that had written none of the code. Their scripts are not
 | s2access | Those of membership, keys and the archive | 3608b307 | 4 |
 | s2write | Those of directories, stamps and writers' turns | b8bbdde9 | 4 |
 | s2import | Those of s2client, s2ops and s2chart | Shortly before c8ba65f8 | 14 |
+| s3write | Those of request IDs, moves and directories, and upgrades from cde44df9 under load | ac7424c7 | 5 |
 
 Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s2access-1 and of s2import, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
 

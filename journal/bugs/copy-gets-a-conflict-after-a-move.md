@@ -1,0 +1,9 @@
+# After a move, the copy of a successful conditional write gets a conflict
+
+- **ID:** s3write-2. **Promises:** C2, C8, RQ2. **Status:** open. cde44df9 has it too.
+- **Found by:** a model-run tester of the fixes of request IDs.
+- **Symptom:** `put --if-version V --request-id first` succeeds, and the cluster moves to other secrets. The copy exits with 6, which means that it had no effect, although the record has its value.
+  So do `--if-absent` and HTTP writes with one `If-Match`. A caller that then reads and edits again makes its change twice.
+- **Cause:** The copy has another stored ID, and `findResultOfID` ignores the wildcard for an anchored request. The horizon does not stop it, and `findResult` calls `mayBeLost` only after a recovery.
+- **Rule:** If a record was restored under other secrets, a request with an ID gets a conflict only if its expected version is provably one of this cluster.
+- **Test:** `TestCopyOfAConditionalWriteGetsNoConflictAfterAMove` in internal/admin/backup is an expected failure.
