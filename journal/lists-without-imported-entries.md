@@ -26,6 +26,7 @@ The flag is a mark with the name `\xfemissing-entries`, which every release keep
 If clients keep the `Patient` and a source without Patients removes a list's last entry, searches fail until somebody stores the list. So do those of a clients' list after the undo of the chart's only source.
 
 **What failed.** The reader first repeated its reads until the list's version was stable, as for an empty list. A list that clients kept editing was then never served. It now repeats them only after a write of import.
+The model then failed 3 of 150 seeds. A `Patient` that follows its redaction now counts as a new arrival and gets a returning patient's gaps, and an older export of a `Group` no longer moves an arrival back.
 
 **Limits.** An imported entry that an operator has kept after its patient's removal still proves its list. Outside a `Group`, a complete export of one type is believed, even if the server hides patients.
 

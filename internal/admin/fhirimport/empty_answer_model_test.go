@@ -210,7 +210,11 @@ func TestNoSequenceOfExportsGivesAFalseEmptyAnswer(t *testing.T) {
 func TestNoDepartureFromAGroupGivesAFalseEmptyAnswer(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
+	seeds := []uint64{9054, 9089} // have failed
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/8; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runAnswerModel(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0)), true)

@@ -19,7 +19,7 @@ type groupMembers struct {
 	// isWholeServer means that the export has no Group. It then has the history of each patient who was never omitted.
 	isWholeServer bool
 	claims        map[chartPatient]bool // of the export; true if the patient was bound before
-	removed       map[chartPatient]bool // the patients whose Patient resources the source has removed
+	removed       map[chartPatient]bool // the patients whose Patient resources the source has removed or withheld
 	// chartsWithResources has the IDs of the charts in which the source has a resource. It is nil if the source exports Patients.
 	chartsWithResources map[string]bool
 	newPatients         map[fhir.SourcePatient]bool
@@ -92,7 +92,8 @@ func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
 		return
 	}
 	for name, row := range ledger.Rows {
-		if row.State.Presence == order.Omitted || (row.IsRemovedAtSource() && !s.group.isWholeServer) {
+		isWithheld := slices.ContainsFunc(row.Unordered, func(s merge.Statement) bool { return s.State.Presence == order.Incomplete })
+		if isWithheld || row.State.Presence == order.Omitted || (row.IsRemovedAtSource() && !s.group.isWholeServer) {
 			sourceID := fhir.Reference{Name: name}.GetID()
 			s.group.removed[chartPatient{fhir.HashPatientID(sourceID), chart.ParsePatientID(key)}] = true
 		}

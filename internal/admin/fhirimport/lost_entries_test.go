@@ -113,6 +113,26 @@ func TestPatientWhoReturnsAfterAnOmissionHasAGap(t *testing.T) {
 	c.checkMark(formatKey(0), false)
 }
 
+// s3client-9
+func TestPatientWhoseRedactionEndsHasAGap(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	const request = "Patient/$export?_type=Patient,AllergyIntolerance"
+	patient, allergy := formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")
+	c.checkConflicts(c.newRequestImport(1, request, patient, allergy))
+	for _, next := range []testImport{
+		c.newRequestImport(2, request, formatRedactedPatient(0)),
+		c.newRequestImport(3, request+"&_since=2026-01-02T00:00:00Z", patient),
+		c.newRequestImport(4, request+"&_since=2026-01-03T00:00:00Z", patient),
+	} {
+		_, _, err := c.runImport(t.Context(), next)
+		requireNoError(t, err)
+		c.checkMark(formatKey(0), true)
+	}
+	c.checkConflicts(c.newRequestImport(5, request, patient, allergy))
+	c.checkMark(formatKey(0), false)
+}
+
 // s3client-17
 func TestEscapeHidesNoTypeOfAWarning(t *testing.T) {
 	t.Parallel()

@@ -27,12 +27,18 @@ func (m *merger) recordArrival(previousBases map[fhir.Name]fhir.Digest) {
 	if !chart.IsPatientKey(m.Key) {
 		return
 	}
-	isNew := m.provenance.GetMark(m.Name) == 0 || m.joinsGroup()
+	isNew := m.provenance.GetMark(m.Name) == 0
+	// While the source has withheld a Patient, its exports have lacked that patient's resources.
+	isNew = isNew || (!m.IsUndo && m.Ledger.KeepsRemovedPatient() && m.result.Ledger.StatesPatient())
 	for name, base := range m.bases {
 		// An undo only returns a patient whose Arrival is still in the record.
 		isNew = isNew || (!m.IsUndo && previousBases[name].IsZero() && !base.IsZero())
 	}
-	if isNew {
-		m.provenance.SetArrival(m.Name, m.Arrival)
+	arrival := m.Arrival
+	if !isNew && arrival.Time != 0 { // An older export does not show that the patient is still a member.
+		arrival.Time = max(arrival.Time, m.provenance.GetArrival(m.Name).Time)
+	}
+	if isNew || m.joinsGroup() {
+		m.provenance.SetArrival(m.Name, arrival)
 	}
 }
