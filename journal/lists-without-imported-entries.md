@@ -10,7 +10,7 @@ But a client's `Patient`, a client's allergy, a withheld removal or a `Group`'s 
 - The sources of the `Patient` must have [covered the type](exported-types.md), whatever entries clients have added.
 - If import has ever merged into the list, a source must still state the patient. The `Patient` list has its entry and no mark, and a `Group`'s members are known as of the type's last complete export.
 
-A resource that a read finds needs no proof. A patient that only clients keep has no source and no merged list, so nothing applies. A blind write erases a list's provenance, and so hands the list over to the clients.
+The first condition also applies to [any search without a match](bugs/one-imported-entry-proved-a-search.md). A resource that a read finds needs no proof. A patient that only clients keep has no source and no merged list, so nothing applies. A blind write erases a list's provenance, and so hands the list over to the clients.
 
 **A missing list** stays an error when import stores a value under its key. That write sets `HasMissingEntries` if any source's ledger has a resource that the value lacks, and each later write checks again.
 The flag is a mark with the name `\xfemissing-entries`, which every release keeps and a blind write erases. It is no conflict: for the record interfaces, a client's deletion is an edit that stays.

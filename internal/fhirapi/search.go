@@ -138,6 +138,11 @@ func (s *Search) addIDs(ids []string) error {
 	return nil
 }
 
+// LacksMatch reports whether the result of s would say that the patient has no such resource.
+func (l *List) LacksMatch(s *Search) bool {
+	return !l.isIncomplete && l.name.Type != patientType && len(l.findMatches(s)) == 0
+}
+
 func (l *List) findMatches(s *Search) (matches []*entry) {
 	for _, e := range l.entries {
 		lacksID := slices.ContainsFunc(s.idSets, func(ids []string) bool { return !slices.Contains(ids, e.id) })

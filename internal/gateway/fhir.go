@@ -37,7 +37,7 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 	case fhirapi.InteractionCapabilities:
 		c.writeFHIR(http.StatusOK, fhirapi.EncodeCapabilities(baseURL))
 	case fhirapi.InteractionRead:
-		h.serveFromList(c, request.Target.List, false, func(list *fhirapi.List) ([]byte, error) {
+		h.serveFromList(c, request.Target.List, nil, func(list *fhirapi.List) ([]byte, error) {
 			resource, err := list.ReadResource(request.Target)
 			if err == nil {
 				c.setResourceETag(resource)
@@ -45,7 +45,7 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 			return resource.JSON, err
 		})
 	case fhirapi.InteractionSearch:
-		h.serveFromList(c, request.Search.List, true, func(list *fhirapi.List) ([]byte, error) {
+		h.serveFromList(c, request.Search.List, request.Search, func(list *fhirapi.List) ([]byte, error) {
 			return list.RunSearch(request.Search, baseURL), nil
 		})
 	default:
@@ -54,14 +54,15 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 	return nil
 }
 
-// serveFromList responds with the body that render makes of the list. isSearch means that even a success says what the list lacks.
-func (h *handler) serveFromList(c *call, name fhirapi.ListName, isSearch bool, render func(*fhirapi.List) ([]byte, error)) {
+// serveFromList responds with the body that render makes of the list. search is nil for a read.
+// With a search, even a success says what the list lacks.
+func (h *handler) serveFromList(c *call, name fhirapi.ListName, search *fhirapi.Search, render func(*fhirapi.List) ([]byte, error)) {
 	memory := c.memory.NewReservation()
 	defer memory.Release()
-	list, failure := h.renderList(c, name, patientStatus{}, memory, render)
+	list, failure := h.renderList(c, name, search, patientStatus{}, memory, render)
 	// A Patient is written after the rest of its chart, and removed before it. So a list
 	// is complete only if it has the same version before and after a read of the Patient.
-	for isProven := !list.needsPatient; !isProven && (failure == nil && isSearch || isResourceAbsent(name, failure)); {
+	for isProven := !list.needsPatient; !isProven && (failure == nil && search != nil || isResourceAbsent(name, failure)); {
 		memory.Release()
 		previous := list
 		patient, patientFailure := h.readPatientStatus(c, name, list.provesPatient)
@@ -69,7 +70,7 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, isSearch bool, r
 			failure = selectPatientFailure(failure, patientFailure)
 			break
 		}
-		list, failure = h.renderList(c, name, patient, memory, render)
+		list, failure = h.renderList(c, name, search, patient, memory, render)
 		// Clients' edits must not repeat the loop, because a busy list would never be served.
 		hasOnlyClientEdits := list.provesPatient && list.marks.HasSameImports(previous.marks)
 		isProven = !list.needsPatient || list.version == previous.version || hasOnlyClientEdits
@@ -107,7 +108,7 @@ type renderedList struct {
 
 // renderList leaves the memory for the body, and more, in parsingMemory. patient is zero, or a result of readPatientStatus.
 func (h *handler) renderList(
-	c *call, name fhirapi.ListName, patient patientStatus,
+	c *call, name fhirapi.ListName, search *fhirapi.Search, patient patientStatus,
 	parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
 ) (renderedList, *problem) {
 	memory := c.newOperationMemory(estimateRead)
@@ -129,7 +130,12 @@ func (h *handler) renderList(
 	}
 	rendered := renderedList{version: record.Version, provesPatient: list.ProvesPatient(), needsPatient: list.NeedsPatient()}
 	rendered.marks = provenance.Decode(envelope.Plaintext{Provenance: []byte(record.provenance)})
-	if err := patient.checkList(name, exists, rendered.needsPatient, rendered.marks); err != nil {
+	err = patient.checkList(name, exists, rendered.needsPatient, rendered.marks)
+	if search != nil && !rendered.needsPatient && list.LacksMatch(search) { // Another source may have a match.
+		rendered.needsPatient = true
+		err = cmp.Or(err, patient.checkList(name, exists, true, provenance.Provenance{}))
+	}
+	if err != nil {
 		if !c.allowsIncomplete() {
 			return renderedList{}, convertError(err)
 		}

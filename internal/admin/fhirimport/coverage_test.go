@@ -2,6 +2,7 @@ package fhirimport
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -133,7 +134,10 @@ func TestExportOfAnotherSelectionClosesNoGap(t *testing.T) {
 	c.checkRefusal(complete, "Group or _typeFilter")
 	complete.AllowsGap = true
 	c.checkConflicts(complete)
-	c.checkConflicts(c.newManifestImport(getDay(5), "_since=2026-01-04T00:00:00Z"+filter))
+	increment := c.newManifestImport(getDay(5), "_since=2026-01-04T00:00:00Z"+filter)
+	if _, _, err := c.runImport(t.Context(), increment); err == nil || strings.Contains(err.Error(), "Group or _typeFilter") {
+		t.Errorf("the error is %v, expected only that of a filtered increment", err)
+	}
 	c.CheckLists("egg")
 }
 

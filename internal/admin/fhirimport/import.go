@@ -125,7 +125,7 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 		return r.result, err
 	}
 	refusal := errors.Join(
-		r.checkBaseURL(), r.checkSelection(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals(),
+		r.checkBaseURL(), r.checkSelection(), r.checkFilter(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals(),
 		checkEditedLists(editedKeys))
 	if refusal != nil {
 		refusal = RefusalError{refusal}

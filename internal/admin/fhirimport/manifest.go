@@ -58,6 +58,15 @@ func checkRequest(manifest fhir.Manifest, input *plan.Options, options *ImportOp
 	return nil
 }
 
+// checkFilter refuses a filtered increment, unless the operator accepts that it may lack changes.
+func (r *importRun) checkFilter() error {
+	if r.options.Request == nil || !r.options.Request.HasFilter() || r.plan.Options.IsComplete || r.options.AllowsGap {
+		return nil
+	}
+	return errors.New("the incremental export has a _typeFilter, so it lacks each resource that has left the filter, and no list was written; " +
+		"export without it, or pass --allow-gap if the source never changes the filtered elements")
+}
+
 // checkRequestPath refuses an export whose request may have selected only patient, who is in the export or has a binding.
 func (r *importRun) checkRequestPath(patient fhir.SourcePatient) error {
 	request := r.options.Request

@@ -36,6 +36,11 @@ type Request struct {
 // SelectsGroup reports whether the export has only the members of a Group.
 func (r Request) SelectsGroup() bool { return r.groupID != "" }
 
+// HasFilter reports whether the request has a _typeFilter.
+func (r Request) HasFilter() bool {
+	return slices.ContainsFunc(r.filters, func(filter string) bool { return filter != "" })
+}
+
 // HasBaseURL reports whether the request went to the server at baseURL.
 func (r Request) HasBaseURL(baseURL string) bool {
 	return strings.HasPrefix(r.operationURL, baseURL+"/")
@@ -68,8 +73,8 @@ var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 // statusFilterPattern matches a search parameter such as status, clinical-status or status:not.
 var statusFilterPattern = regexp.MustCompile(`[?&]([a-z]+-)?status[:=]`)
 
-// constantFilterPattern matches no query, or one whose parameters name the kind of a resource, which stays the same.
-var constantFilterPattern = regexp.MustCompile(`^([ +]*[A-Za-z]+\?((category|class|intent|type)(:[a-z-]+)?=[^&?]*(&|$))*)?$`)
+// constantFilterPattern matches no query, or one whose parameters name the kind of a resource, which rarely changes.
+var constantFilterPattern = regexp.MustCompile(`^([A-Za-z]+\?((category|class|intent|type)(:[a-z-]+)?=[^&?]*(&|$))*)?$`)
 
 // knownParameters are those that parseRequest interprets, and those that are known not to restrict an export.
 var knownParameters = []string{
@@ -160,7 +165,12 @@ func parseRequest(requestURL, baseURL string) (request Request, err error) {
 		}
 	}
 	filters := filterSeparatorPattern.ReplaceAllString(strings.Join(parameters["_typeFilter"], ","), "\n$1")
-	request.filters = slices.Sorted(strings.SplitSeq(filters, "\n"))
+	request.filters = slices.Sorted(strings.SplitSeq(strings.TrimLeft(filters, " +"), "\n"))
+	for _, filter := range request.filters {
+		if resourceType, _, _ := strings.Cut(filter, "?"); filter != "" && (!IsValidType(resourceType) || resourceType == filter) {
+			return request, fmt.Errorf("_typeFilter has %.64q, expected a type, a question mark and a search", filter)
+		}
+	}
 	request.HasMutableFilter = slices.ContainsFunc(request.filters, func(filter string) bool { return !constantFilterPattern.MatchString(filter) })
 	if request.Since, err = parseTimeParameter(parameters, "_since"); err != nil {
 		return request, err

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -110,6 +111,9 @@ func Load(ctx context.Context, options Options) (*Plan, error) {
 	p := NewPlan(options)
 	var err error
 	if p.Export, err = fhir.ReadExport(ctx, options.Options, p.addResource); err == nil {
+		err = p.checkUnsupportedTypes()
+	}
+	if err == nil {
 		p.addCompleteTypes()
 		p.Summary.LogEventCount = p.Export.LogEventCount
 		err = p.checkGroups(ctx)
@@ -121,6 +125,18 @@ func Load(ctx context.Context, options Options) (*Plan, error) {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
+}
+
+// checkUnsupportedTypes refuses an export that may lack some resources of a type. An issue may name Patient
+// as part of the request's path, and a missing Patient only makes its chart unknown.
+func (p *Plan) checkUnsupportedTypes() error {
+	for _, resourceType := range slices.Sorted(maps.Keys(p.Export.UnsupportedTypes)) {
+		if p.ExportedTypes[resourceType] && resourceType != "Patient" {
+			return fmt.Errorf("the export is partial: it has %s resources, and an issue with the code not-supported that names that type; "+
+				"export again, or import only the other files, with --allow-gap in place of --complete and --since", resourceType)
+		}
+	}
+	return nil
 }
 
 // addCompleteTypes adds the types that the options declare complete, apart from those that the server may have left out.
