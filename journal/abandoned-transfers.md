@@ -47,6 +47,8 @@ Each load lasted 35 s. When it and its network faults ended, 24 callers at once 
 | 2 cut off, 2 that reply at 20 Mbit/s | 800 callers, up to 4 MiB | 283 MiB | 432 MiB | 2.2 s |
 | 3 cut off, 1 at 20 Mbit/s | 1,200 callers, up to 120 KB | 276 MiB | 457 MiB | 3.7 s, and the next 24 took 1.2 s |
 
+Without `ulimit -d`, and so with the default heap limit of 352 MiB, the same four loads peaked at 236, 372, 373 and 369 MiB of resident memory. All 24 callers then succeeded within 3.2 s. Each setting ran once.
+
 Genuine request tables of many different records, each near 1 MB, remain outside the budget. A server's partial requests have [one of their own](transfer-spool.md).
 
 ## Cost
