@@ -28,7 +28,7 @@ type Person struct {
 
 	// The following only decide whether a match suffices; see provesIdentity and hasOtherDetails.
 	HasGivenNames    bool     // each of NameHashes is that of a name for which hasGivenName is true
-	Traits           uint8    // the bits of genderTraits and birthTraits that any description has had
+	Traits           uint8    // the bits, such as traitFemale, that any description has had
 	IdentifierHashes []uint64 // sorted
 
 	// PartialNameHashes are of the names that twins may share, if NameHashes has better ones. They match nothing,

@@ -19,6 +19,7 @@ const (
 	traitMale
 	traitSingleBirth
 	traitMultipleBirth
+	traitKnownIdentifiers // release 0.6.0 stored neither this bit nor IdentifierHashes
 
 	genderTraits = traitFemale | traitMale
 	birthTraits  = traitSingleBirth | traitMultipleBirth
@@ -32,11 +33,12 @@ const (
 )
 
 func encodeTraits(demographics fhir.Demographics) (traits uint8) {
+	traits = traitKnownIdentifiers
 	switch demographics.Gender {
 	case "female":
-		traits = traitFemale
+		traits |= traitFemale
 	case "male":
-		traits = traitMale
+		traits |= traitMale
 	}
 	switch {
 	case demographics.IsMultipleBirth == nil:
@@ -133,7 +135,7 @@ func (r Request) differsFrom(other Person, isCurrent bool) bool {
 // selectNewDetails returns r with only the kinds of details that previous, the patient's person in the chart, lacks.
 // No check has compared those, while a source may correct the others. previous is nil before the first Patient.
 //
-// Release 0.6.0 stored no HasGivenNames and no identifiers. Those do not count as new, because two sources that use one
+// Release 0.6.0 stored no identifiers. Those do not count as new, because two sources that use one
 // system for different numbers would have all their common patients blocked by the upgrade.
 func (r Request) selectNewDetails(previous *Person) Request {
 	if previous == nil {
@@ -147,7 +149,7 @@ func (r Request) selectNewDetails(previous *Person) Request {
 				description.Traits &^= mask
 			}
 		}
-		isComplete := previous.HasGivenNames && len(previous.IdentifierHashes) < maxIdentifierCount
+		isComplete := previous.Traits&traitKnownIdentifiers != 0 && len(previous.IdentifierHashes) < maxIdentifierCount
 		if !isComplete || !slices.ContainsFunc(description.IdentifierHashes, hasNewSystem) {
 			description.IdentifierHashes = nil
 		}

@@ -86,6 +86,7 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		if !isMedication || known.Presence != order.Present { // the merge checks that, and marks the lists
 			decision.checkVersionNumber(known)
 		}
+		decision.checkOpenVersionNumbers(group.openStates)
 	case isMedication:
 		return p.checkMedicationCopies(group)
 	case known.Presence == order.NeverSeen && !isSuspected:
@@ -98,6 +99,9 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	default: // also if the resource is known to be absent, because a restore may have brought it back
 		decision.state.Presence, decision.order = order.Omitted, group.getOrder(export.OrderOmission)
 		decision.state.Export.ModifiedAt = p.fileTimes[resourceType]
+		if known.Presence == order.Deleted && known.VersionNumber != 0 {
+			decision.state.VersionNumber = known.VersionNumber + 1 // An omitted resource may return with an equal number.
+		}
 	}
 	decision.state.VersionNumber = cmp.Or(decision.state.VersionNumber, known.VersionNumber)
 	// A file that is older than the rest of its export may be left over from an earlier one.
@@ -129,6 +133,17 @@ func (i *item) checkVersionNumber(known order.SourceState) {
 	case i.state.Digest.HasSameContent(known.Digest):
 		i.state.VersionNumber = known.VersionNumber
 	default:
+		i.order = order.Unordered
+	}
+}
+
+// checkOpenVersionNumbers makes a decision unordered if it may precede a withheld version, whose conflict it would end.
+func (i *item) checkOpenVersionNumbers(openStates []order.SourceState) {
+	mayPrecede := func(open order.SourceState) bool {
+		isUpdatedLater := i.state.UpdatedAt > cmp.Or(open.UpdatedAt, open.Export.GetDate())
+		return open.Presence >= order.Present && !isUpdatedLater && i.state.MayHaveEarlierNumber(open)
+	}
+	if i.order == order.Newer && slices.ContainsFunc(openStates, mayPrecede) {
 		i.order = order.Unordered
 	}
 }
