@@ -13,6 +13,10 @@ import (
 // Prepare that answers it take as long as a turn, so with fewer the record would be idle between turns.
 const maxNextCount = 3
 
+// minAbandonedCount first tickets that expire in a row let a writer without a ticket take a free turn. If calls give up without
+// a release, each ticket can outlast the call of the next, and then no ticket of a running call ever comes first.
+const minAbandonedCount = 3
+
 // queue holds the writers of one record.
 type queue struct {
 	tickets []*ticket // in ascending order
@@ -23,7 +27,9 @@ type queue struct {
 	lastStore storedTable
 	// syncedNonce is that of the last version that became durable. HandleSync can overtake HandleStore.
 	syncedNonce uint64
-	budget      *budget
+	// abandonedCount tickets have expired at the front of the queue since the last Prepare of a ticket.
+	abandonedCount int
+	budget         *budget
 
 	// These last for one call of Table.updateQueue.
 	now           time.Duration
@@ -203,6 +209,10 @@ func (q *queue) notifyTickets() {
 }
 
 func (q *queue) removeExpired() {
+	needsTurn := func(t *ticket) bool { return t.needsTurn(q.now) }
+	if index := slices.IndexFunc(q.tickets, needsTurn); index >= 0 && q.tickets[index].expiresAt <= q.now {
+		q.abandonedCount++
+	}
 	q.removeTickets(func(t *ticket) bool { return t.expiresAt <= q.now })
 	if q.now >= q.turn.protectedUntil && q.findTicket(q.turn.ticketID) == nil {
 		q.turn = turn{}

@@ -338,3 +338,32 @@ func TestReadersEmptyBallotEndsTheWaitForACommit(t *testing.T) {
 	f.AdmitPrepare(f.now, &wire.Request{Kind: wire.KindPrepare, TicketID: 9, IsWriteBack: true, Minimum: wire.RecordBallot{Nonce: 9}}, nil)
 	f.checkState(1, wire.TicketIsNext)
 }
+
+func TestWriterWithoutATicketBypassesAnAbandonedQueue(t *testing.T) {
+	f := newFixture(t)
+	for writer := range uint64(minAbandonedCount + 2) {
+		f.sendTicket(writer+1, wire.TicketRequest{EndPosition: wire.Position{Counter: 9}})
+	}
+	const survivor, newcomer = minAbandonedCount + 1, 20
+	for range minAbandonedCount {
+		f.sendPrepare(newcomer)
+		f.checkDecision(newcomer, Decline)
+		f.advanceTime(testLease - 1)
+		for writer := range uint64(minAbandonedCount + 2) {
+			if f.replies[writer+1].State == wire.TicketWaiting {
+				f.sendTicket(writer+1, wire.TicketRequest{EndPosition: wire.Position{Counter: 9}})
+			}
+		}
+		f.advanceTime(1)
+	}
+	f.sendPrepare(newcomer)
+	f.checkDecision(newcomer, Execute)
+
+	// The Prepare of a ticket restores the order.
+	f.sendPrepare(survivor)
+	f.advanceTime(testMinTurn)
+	f.checkDecision(survivor, Execute)
+	f.sendTicket(survivor, wire.TicketRequest{Action: wire.TicketRelease})
+	f.sendPrepare(newcomer + 1)
+	f.checkDecision(newcomer+1, Decline)
+}

@@ -33,13 +33,16 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 		q.uncoverTickets()
 	}
 	t, first := q.findTicket(request.TicketID), q.listFirst()
+	if t != nil { // Every member gets this Prepare, so they all restore the order together.
+		q.abandonedCount = 0
+	}
 	nonce, minTurn := request.Minimum.Nonce, min(request.MinTurn, wire.MaxLease)
 	if q.turn.ticketID == request.TicketID && q.turn.nonce == nonce {
 		return Execute // a repetition
 	}
 	q.endTurn(request.TicketID)
 	isUndecided := t == nil || t.needsTurn(q.now)
-	isFirst := len(first) == 0 || first[0] == t
+	isFirst := len(first) == 0 || first[0] == t || (t == nil && q.abandonedCount >= minAbandonedCount)
 	isIdle := q.turn == turn{} && !q.hasSharedTurn && !q.awaitsAnnouncements(t)
 	if isIdle && isUndecided && isFirst {
 		q.turn = turn{request.TicketID, nonce, q.now + minTurn}
