@@ -124,3 +124,15 @@ func TestAgentKeepsTheTraceOfAWriteThatTheGroupHas(t *testing.T) {
 	s.loseAllHolders(restored)
 	s.requireNever("a server answers with the overwritten value", s.isServing(s.servers[:10]...))
 }
+
+// 0.6 regressions-2: the survivors get only the Query of a plain write.
+func TestRecoveryLeavesARecordWithAPromisedPlainWriteUndecided(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	restored := s.servers[9]
+	takeSnapshots(restored)
+	s.interruptLink(dropMessage, link{to: s.lagging, kinds: []wire.Kind{wire.KindStore, wire.KindCommit}})
+	s.write()
+	s.loseAllHolders(restored)
+	s.requireNever("a server answers with the overwritten value", s.isServing(s.servers[:10]...))
+}

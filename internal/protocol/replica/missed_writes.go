@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file keeps the traces of writes whose values the server lacks: a Commit, or a Prepare that neither a Store nor a release
+// This file keeps the traces of writes whose values the server lacks: a Commit, or a promise that neither a Store nor a release
 // has followed. If the holders lose their disks, these show recover that a record is stale (docs/recovery.md, "Missed writes").
 // Their file has the oldest first:
 //
@@ -171,6 +172,14 @@ func (r *Replica) maintainMissedWrites(now time.Duration) {
 		return
 	}
 	table.nextCheckAt = now + minMissedWriteAge/2
+	r.saveMissedWrites(now)
+}
+
+// flushMissedWrites precedes a Close, and saves the traces of any age. The caller holds maintenanceMutex.
+func (r *Replica) flushMissedWrites() { r.saveMissedWrites(math.MaxInt64 - missedWritesSaveInterval) }
+
+func (r *Replica) saveMissedWrites(now time.Duration) {
+	table := &r.missedWrites
 	var entries []storedMissedWrite
 	for _, w := range slices.Backward(table.listWrites()) {
 		switch {

@@ -55,3 +55,10 @@ func TestMissedWritesKeepTheirFormat(t *testing.T) {
 	expected := wire.MissedWrite{Record: wire.RecordID{6}, Ballot: wire.RecordBallot{Term: 1, Round: 2, Nonce: 3}, Counter: 4, UnixNano: 5}
 	requireEqual(t, "traces", f.listMissedWrites(f.Map().GetPartition(expected.Record), wire.RecordID{}), []wire.MissedWrite{expected})
 }
+
+func TestCloseSavesTheLatestMissedWrites(t *testing.T) {
+	f, missed := startFixture(t, newOptions(t)), newWrite(0, 3)
+	f.commit(missed)
+	f.reopen()
+	requireEqual(t, "counters after a restart", f.listMissedCounters(missed.record), []uint64{3})
+}
