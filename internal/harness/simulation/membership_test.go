@@ -52,7 +52,7 @@ func (s *script) copyAheadAndLoseAWrite() (kept wire.Version) {
 	for _, liar := range s.liars {
 		liar.takeSnapshot()
 	}
-	s.interruptLink(dropMessage, link{to: s.lagging, kinds: []wire.Kind{wire.KindCommit}}) // It would make recover dispute the record.
+	s.interruptLink(dropMessage, link{to: s.lagging, kinds: []wire.Kind{wire.KindQuery, wire.KindCommit}}) // They would make recover dispute the record.
 	s.writeToExactQuorum()
 	s.joining.provision(false)
 	s.requireSuccess(s.startCommand(func(admin *host) error {

@@ -136,3 +136,21 @@ func TestRecoveryLeavesARecordWithAPromisedPlainWriteUndecided(t *testing.T) {
 	s.loseAllHolders(restored)
 	s.requireNever("a server answers with the overwritten value", s.isServing(s.servers[:10]...))
 }
+
+// What remains of 0.6 regressions-2: the survivors lose power before they have saved the traces of their promises.
+func TestRecoveryLeavesARecordWithAnUnsavedPromiseUndecided(t *testing.T) {
+	knownbug.ExpectFailure(t, "regressions-2", "a server answers with the overwritten value", func(t *testing.T) {
+		s := newDefaultSizeScript(t)
+		s.writeToAll()
+		restored := s.servers[9]
+		takeSnapshots(restored)
+		s.interruptLink(dropMessage, link{to: s.lagging, kinds: []wire.Kind{wire.KindStore, wire.KindCommit}})
+		s.write()
+		for _, survivor := range s.lagging {
+			survivor.crash(true)
+			survivor.start()
+		}
+		s.loseAllHolders(restored)
+		s.requireNever("a server answers with the overwritten value", s.isServing(s.servers[:10]...))
+	})
+}

@@ -84,6 +84,16 @@ func (t *missedWriteTable) addPromise(now time.Duration, record wire.RecordID, h
 	}
 }
 
+// addSharedPromise leaves the rest of the table to the other traces, because every plain write has one until the next check.
+func (t *missedWriteTable) addSharedPromise(now time.Duration, record wire.RecordID, highest wire.Version, ticketID uint64) {
+	t.mutex.Lock()
+	hasSpace := len(t.writes) < keptMissedWriteCount
+	t.mutex.Unlock()
+	if hasSpace {
+		t.addPromise(now, record, highest, ticketID)
+	}
+}
+
 // removePromise follows the release with which a writer ends that has stored nothing.
 func (t *missedWriteTable) removePromise(record wire.RecordID, ticketID uint64) {
 	if ticketID != 0 {

@@ -62,3 +62,12 @@ func TestCloseSavesTheLatestMissedWrites(t *testing.T) {
 	f.reopen()
 	requireEqual(t, "counters after a restart", f.listMissedCounters(missed.record), []uint64{3})
 }
+
+func TestSharedPromisesLeaveSpaceForACommit(t *testing.T) {
+	f, missed := startFixture(t, newOptions(t)), newWrite(0, 3)
+	for ticketID := range uint64(wire.MaxMissedWriteCount) {
+		f.missedWrites.addSharedPromise(f.now, newWrite(1, 1).record, wire.Version{Counter: 1}, ticketID+1)
+	}
+	f.commit(missed)
+	requireEqual(t, "counters of the Commit's record", f.listMissedCounters(missed.record), []uint64{3})
+}
