@@ -11,9 +11,9 @@ A server keeps a lower bound of each version that it may lack:
 | Message | Bound | Ends with |
 |---|---|---|
 | The Commit of a version that it does not hold | That version | A held version at or above the bound |
-| A Prepare with a ticket | Just above the highest version that it holds | The same, or that ticket's release, which a writer sends if it stores nothing |
+| A Prepare or a Query with a ticket ID | Just above the highest version that it holds | The same, or that ticket's release, which a writer sends if it stores nothing |
 
-It saves the traces that are 250 ms old. `recover` asks for them with each page, and one above the selected version turns "may be stale" into "undecided". No vote, read or catch-up uses them.
+It saves the traces that are 250 ms old, and all at a clean stop. `recover` asks for them with each page, and one above the selected version turns "may be stale" into "undecided". No vote, read or catch-up uses them.
 The bound is not the promised ballot, because a member's round can exceed the one in which the writer stores.
 
 | Option | Result |
@@ -21,7 +21,8 @@ The bound is not the promised ballot, because a member's round can exceed the on
 | Durable promises | Rejected on paper. Each conditional write needs another fsync, plain writes leave none, and every conflict leaves one that looks like a lost write. |
 | A pending version without a value | Rejected on paper. It would count as a vote, and `settle` could not fetch it. |
 | Only Commits | Built first. The simulator's script passed, and the real one did not: on a connection, the Commit waits behind the blocked Store. |
-| Commits and unreleased Prepares, in a file beside the log | Chosen. |
+| Commits and unreleased Prepares, in a file beside the log | Built next. A plain write sends no Prepare, so it left no trace behind a blocked connection. |
+| Those and unreleased Queries | Chosen. A Query adds none while the table has 3,072 traces, so that a high rate of plain writes leaves space for the others. |
 
 A record without a surviving version is not disputed, because `settle` would need its key (KB22).
 
@@ -40,7 +41,7 @@ A write whose Store follows its Prepare by over 5 s loses that trace, and leaves
 
 ## Cost
 
-No round trip. Each Prepare adds an entry to a table in memory. A server that misses Stores, or whose writers take over 250 ms between Prepare and Store, syncs one file of at most 168 KiB at most once a second.
+No round trip. Each Prepare or Query adds an entry to a table in memory, which took 1.1 to 1.6 µs with its removal on a loaded machine. A server that misses Stores, or whose writers take over 250 ms between Prepare and Store, syncs one file of at most 168 KiB at most once a second.
 Each agent sends each server one request in 5 s, and a liar can make it read 64 records in that time.
 A false trace from the last 10 s before the loss of the disks, or from a time without agents, leaves its record to `settle` although no write was lost.
 A liar can dispute every record with a trace, as it could with a forged version. Release cde44df9 ignores the file `MISSED` and the request's bit.

@@ -14,4 +14,5 @@
 | 401001099 | `--steady-writers` | The writers offered 3.4 times what the link carried. |
 | 1709, 610420042 | `--small-tables` | No cause is recorded. |
 | 610283322 | | A Store of 131,073 bytes was repeated while its connections closed. |
-| 803000920 | `--steady-writers` | It stalls at 5085f192 and at 89e10e56, as one of 1,672 seeds. The group has five members, one of which lies. Five writes a second reach their Store and are abandoned, so no version is committed for a minute. One write waits throughout, and 137 of 154 reads are abandoned. The cause is not diagnosed. |
+
+Seed 803000920 with `--steady-writers` had [a cause of its own](abandoned-tickets-block-a-queue.md), which is fixed. With that fix applied to cde44df9, seeds 401001099 and 610283322 still stall there, so theirs is another.

@@ -9,4 +9,5 @@
   [s2core-5](editors-starve-beside-far-servers.md) fits the symptom if the liar made the slow member part of every write quorum. That is unconfirmed, and the soak has not run since that fix.
   With nine servers, 64 callers mixed reads, blind and conditional writes for 11 s, beside a member 400 ms away and one that corrupted values or was silent. No call of four runs took over 0.4 s, also with that far member at 1 Mbit/s.
   [far-editors](editors-that-become-far-starve.md) and [s2write-3](large-table-stays-in-datagrams-behind-a-short-queue.md) have been fixed since. Neither is known to be the cause.
+  [Abandoned tickets](abandoned-tickets-block-a-queue.md) do not fit: that stall needs a series of calls that give up, and only this one did.
 - **Test:** Only the soak.
