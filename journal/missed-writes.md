@@ -44,4 +44,5 @@ A write whose Store follows its Prepare by over 5 s loses that trace, and leaves
 No round trip. Each Prepare or Query adds an entry to a table in memory, which took 1.1 to 1.6 µs with its removal on a loaded machine. A server that misses Stores, or whose writers take over 250 ms between Prepare and Store, syncs one file of at most 168 KiB at most once a second.
 Each agent sends each server one request in 5 s, and a liar can make it read 64 records in that time.
 A false trace from the last 10 s before the loss of the disks, or from a time without agents, leaves its record to `settle` although no write was lost.
+That includes each write that is still running when `recover` begins in a group without a write quorum, as in three of the twelve seeds of `TestRandomReplacementsOfStoppedMembers`.
 A liar can dispute every record with a trace, as it could with a forged version. Release cde44df9 ignores the file `MISSED` and the request's bit.

@@ -106,8 +106,11 @@ func (s revokedGroupScript) replaceAndRecover() {
 	if len(s.adminStore.Map().PreviousServers) > 0 {
 		options.IgnoredIDs = s.options.StoppedIDs
 	}
-	_, err := s.runRecover(options)
+	reported, err := s.runRecover(options)
 	s.require(err == nil, "recover returned %v", err)
+	if len(reported.WitnessIDs) > 0 { // Members have promised a write that was still running.
+		s.requireSuccess(s.startSettle(func(recovery.Dispute) []byte { return reported.Value }, s.record.id))
+	}
 	err = s.runApply(s.options)
 	s.require(err == nil, "the repeated Apply returned %v", err)
 }
