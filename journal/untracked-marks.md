@@ -16,6 +16,8 @@ Until then only a complete export of its type clears a tracked mark, because a s
 | Examine the lists that the import visits anyway. | A merge marks lists that have no ledger. |
 | Read only the source's types and the three that the FHIR API writes. | A merge marks every type, and all of those lists can be lost (s2chart-14). |
 
-**Cost.** That import reads 69 lists for each patient. The time was not measured. A list can need a complete export although it lacks nothing.
+An administrator's import that confirms a restored ledger also scans all records. A patient's mark on a type that the source has never exported shows a lost merge, in whichever chart it is.
 
-**Limit.** A merge's marks in a chart without a patient of the source are found only through its open or accepted conflict. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.
+**Cost.** That import reads 69 lists for each patient, and every record once if it scans. The time was not measured. A list can need a complete export although it lacks nothing.
+
+**Limit.** A merge's marks in a chart without a patient of the source are found only through its conflict or that scan. A mark has only its owner's hash, so the scan cannot tell one of a lost binding from another source's. A mark that an earlier release has left untracked is found only after the next restore that opens that conflict.

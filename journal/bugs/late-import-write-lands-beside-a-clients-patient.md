@@ -9,4 +9,6 @@
   Only import's bindings have the person. The repeated import compares them, blocks the patient and marks the list.
 - **Not attempted:** Import could mark a new chart's `Patient` as incomplete before its first list, because a client's write keeps that mark. That costs one more write for each chart, and covers only the killed import:
   a client can store another person beside a finished import's lists in the same way, and a client's late write of a list names no person at all.
+- **Designed, not built:** Import could flag a list that it writes before the chart's first `Patient`. Its write of the `Patient` names the list's type, and no client's write removes or adds such a name.
+  So a flagged list beside a `Patient` that lacks its type proves that the import has not finished. That needs no further write, but each search would have to read the `Patient` too, and a read by key would stay unprotected.
 - **Test:** `TestLateWriteOfAListJoinsNoClientsPatient` expects the failure before the repeated import, and requires the mark after it.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -12,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
 )
 
 // This file finds the marks that a binding's MarkedKeys lack after a restore. See journal/untracked-marks.md.
@@ -29,12 +31,19 @@ func (s *bindingStage) trackRestoredMarks(ctx context.Context) error {
 			lastExport = past.Export
 		}
 	}
+	splitCharts, err := s.findSplitCharts(ctx, exportedTypes)
+	if err != nil {
+		return err
+	}
 	return visitShards(ctx, s.options.Options, s.state.Shards, func(ctx context.Context, shard int) (int, error) {
 		stored, encodedBytes, err := s.readShard(ctx, shard)
 		if err != nil {
 			return 0, err
 		}
 		if err := s.trackResolvedMerges(ctx, stored.Ledgers); err != nil {
+			return 0, err
+		}
+		if err := s.trackLostMerges(ctx, stored.Bindings, splitCharts); err != nil {
 			return 0, err
 		}
 		untrackedKeys, err := s.findUntrackedKeys(ctx, stored.Bindings)
@@ -66,11 +75,10 @@ func (s *bindingStage) trackResolvedMerges(ctx context.Context, ledgers map[stri
 	for _, ledger := range ledgers {
 		for _, conflict := range ledger.Accepted {
 			err := s.visitMergedCharts(ctx, conflict, func(chartID string, linking fhir.SourcePatient) error {
-				owner, exists, err := s.findMarkOwner(ctx, chartID, linking)
-				if err != nil || !exists || owner != linking || chartID == chart.ParsePatientID(conflict.Key) {
-					return err // findUntrackedKeys reads that chart.
+				if chartID == chart.ParsePatientID(conflict.Key) {
+					return nil // findUntrackedKeys reads that chart.
 				}
-				return s.trackKeys(ctx, owner, listSplitKeys(chartID))
+				return s.trackSplitChart(ctx, chartID, linking)
 			})
 			if err != nil {
 				return err
@@ -78,6 +86,66 @@ func (s *bindingStage) trackResolvedMerges(ctx context.Context, ledgers map[stri
 		}
 	}
 	return nil
+}
+
+// trackSplitChart tracks the marks of linking in the chart with chartID, unless the source has bound another patient to it.
+func (s *bindingStage) trackSplitChart(ctx context.Context, chartID string, linking fhir.SourcePatient) error {
+	owner, exists, err := s.findMarkOwner(ctx, chartID, linking)
+	if err != nil || !exists || owner != linking {
+		return err
+	}
+	return s.trackKeys(ctx, owner, listSplitKeys(chartID))
+}
+
+// findSplitCharts returns, by owner, the IDs of the charts with a mark on a list outside exportedTypes, which only a merge
+// of this source can have set. No record names the chart of a lost merge, so it scans all, if it confirms a restored ledger.
+func (s *bindingStage) findSplitCharts(ctx context.Context, exportedTypes []string) (map[provenance.OwnerHash][]string, error) {
+	chartIDs := map[provenance.OwnerHash][]string{}
+	if s.ScanRecords == nil || !s.state.hasRestoredLedger() {
+		return chartIDs, nil
+	}
+	var mutex sync.Mutex
+	options := s.options.Options
+	options.IncludesTombstones = true
+	return chartIDs, s.ScanRecords(ctx, options, func(list envelope.Plaintext) error {
+		chartID := chart.ParsePatientID(list.Key)
+		if chartID == "" || !envelope.HasIncompleteMark(list.Provenance) || chart.IsPatientKey(list.Key) ||
+			slices.Contains(exportedTypes, path.Base(list.Key)) {
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, owner := range provenance.Decode(list).ListIncompleteOwners() {
+			if !slices.Contains(chartIDs[owner], chartID) {
+				chartIDs[owner] = append(chartIDs[owner], chartID)
+			}
+		}
+		return nil
+	})
+}
+
+// trackLostMerges tracks the marks in splitCharts, a result of findSplitCharts, that belong to one of bindings.
+func (s *bindingStage) trackLostMerges(ctx context.Context, bindings bindingMap, splitCharts map[provenance.OwnerHash][]string) error {
+	for patient, binding := range bindings {
+		for _, chartID := range splitCharts[provenance.HashOwner(formatMarkOwner(s.source.Name, patient))] {
+			if slices.Contains(listRecentCharts(binding), chartID) {
+				continue // findUntrackedKeys reads that chart.
+			}
+			if err := s.trackSplitChart(ctx, chartID, patient); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listRecentCharts returns the charts of binding since the oldest run that can be undone.
+func listRecentCharts(binding identity.Binding) []string {
+	chartIDs := binding.ListHeldCharts()
+	for _, revision := range binding.History {
+		chartIDs = mergeKeys(chartIDs, revision.Previous.ListHeldCharts())
+	}
+	return chartIDs
 }
 
 // awaitsRepeatedImports reports whether the ledger is restored, and no operator has confirmed it up to this command.
@@ -97,15 +165,10 @@ func (s *bindingStage) listExportedTypes() []string {
 }
 
 // findUntrackedKeys returns, by patient, the keys that have the patient's mark, and that the binding's MarkedKeys lack.
-// It reads the patient's charts since the oldest run that can be undone.
 func (s *bindingStage) findUntrackedKeys(ctx context.Context, bindings bindingMap) (map[fhir.SourcePatient][]string, error) {
 	untrackedKeys := map[fhir.SourcePatient][]string{}
 	for patient, binding := range bindings {
-		chartIDs := binding.ListHeldCharts()
-		for _, revision := range binding.History {
-			chartIDs = mergeKeys(chartIDs, revision.Previous.ListHeldCharts())
-		}
-		for _, chartID := range chartIDs {
+		for _, chartID := range listRecentCharts(binding) {
 			owner := formatMarkOwner(s.source.Name, patient)
 			keys, err := s.listMarkedKeys(ctx, owner, chartID)
 			if err != nil {

@@ -171,17 +171,32 @@ func TestRestoredMarkOfAResolvedMergeEndsInAnotherSourcesChart(t *testing.T) {
 	c.checkIncompleteMark(formatKey(0), false)
 }
 
-// s2chart-14: the import of the merge is not repeated.
+// loseMerge imports linked, and recovers from the loss of every record that names the other chart. That import is not repeated.
+func (c *testCluster) loseMerge(saved *backup.Backup, linked testImport) {
+	c.checkConflicts(linked, patientMerged)
+	duplicateKey := formatListKey(1, patientType)
+	c.loseRecords(duplicateKey, formatShardKey("north", plan.GetShard(duplicateKey)), formatSourceKey("north"),
+		formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("1"))))
+	c.restoreUnlessOtherPerson(saved)
+	c.checkIncompleteMark(formatKey(0), true)
+	c.keepConflicts(merge.ReasonRestored)
+}
+
+// s2chart-14
+func TestMarkOfALostMergeEndsInAnotherSourcesChart(t *testing.T) {
+	t.Parallel()
+	c, linked := newMergeWithAnotherSourcesChart(t)
+	c.loseMerge(c.beginBackup().Finish(), linked)
+	c.checkIncompleteMark(formatKey(0), false)
+}
+
+// s2chart-14: the backup precedes the linking patient, and a mark has only the hash of its owner.
 func TestKnownBugMarkOfALostMergeStaysInAnotherSourcesChart(t *testing.T) {
 	knownbug.ExpectFailure(t, "s2chart-14", "IsIncomplete = true, expected false", func(t *testing.T) {
-		c, linked := newMergeWithAnotherSourcesChart(t)
-		saved := c.beginBackup().Finish()
-		c.checkConflicts(linked, patientMerged)
-		duplicateKey := formatListKey(1, patientType)
-		c.loseRecords(duplicateKey, formatShardKey("north", plan.GetShard(duplicateKey)), formatSourceKey("north"),
-			formatShardKey("north", plan.GetPatientShard(fhir.HashPatientID("1"))))
-		c.restoreUnlessOtherPerson(saved)
-		c.keepConflicts(merge.ReasonRestored)
+		c := newNamedCluster(t, "own")
+		c.checkConflicts(c.newImport("north", formatPatient(2, "B", 1990)))
+		c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940), formatAllergy("a", 0, "soy")).sharePatientIDs())
+		c.loseMerge(c.beginBackup().Finish(), c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)))
 		c.checkIncompleteMark(formatKey(0), false)
 	})
 }

@@ -26,6 +26,20 @@ func (p Provenance) IsIncomplete(source string) bool {
 	return slices.Contains(p.incompleteMarks, newIncompleteMark(source))
 }
 
+// OwnerHash identifies the owner of an incomplete mark.
+type OwnerHash int64
+
+// HashOwner returns the element of ListIncompleteOwners for owner.
+func HashOwner(owner string) OwnerHash { return OwnerHash(newIncompleteMark(owner).WriteID) }
+
+// ListIncompleteOwners returns the owner of each incomplete mark.
+func (p Provenance) ListIncompleteOwners() (owners []OwnerHash) {
+	for _, next := range p.incompleteMarks {
+		owners = append(owners, OwnerHash(next.WriteID))
+	}
+	return owners
+}
+
 // SetIncomplete records whether the list lacks resources of source.
 func (p *Provenance) SetIncomplete(source string, isIncomplete bool) {
 	own := newIncompleteMark(source)
