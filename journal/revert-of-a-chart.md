@@ -5,7 +5,7 @@
 **The model.** From seed 7200000 on, `TestNoSequenceOfFaultsGivesAWrongChart` has thieves and the real `forensics.Revert`. A thief edits a record, deletes a `Patient`, deletes or empties a chart, or puts another person into it, blindly or conditionally.
 The memory store's versions go through `HistoryEvidence` and `DepartureEvidence`, so only the archive's storage and its erasure are modelled. It has no gaps, announcements or failed writes; the model of package forensics has those.
 No revert may turn an acceptable chart into a wrong one after any write, and each reverted record must have the value that the thief replaced.
-Other commands take a forgery for a client's write, so the model excuses what they make of a forged chart until a revert has removed every copy. That ended the checks of a chart in about 2% of the seeds.
+Other commands take a forgery for a client's write, so the model excuses what they make of a forged chart until a revert has removed every copy. It also excuses a revert while an earlier thief's write of the list awaits its own (seed 7223493). That ended the checks of a chart in about 2% of the seeds.
 The first 400 seeds failed 31 times, partly because that excuse was missing.
 
 **The rule** (forensics/persons.go), for each chart that gets entries back:

@@ -89,6 +89,9 @@ type HistoryEntry struct {
 	IsBaseMissing bool `json:"base_missing,omitempty"`
 	// Base is the version that this applied one has provably replaced, or zero.
 	Base wire.Version `json:"-"`
+	// NamesNoBase says that the version would name the one that it has replaced, and names none.
+	// The record was then absent, or the writer is a modified client or one of an earlier release.
+	NamesNoBase bool `json:"-"`
 	// IsRewrite says that an import or a restore has stored the value of Base again, and changed only its provenance.
 	IsRewrite bool `json:"-"`
 	// CommitEpoch is that of history.Entry.

@@ -127,6 +127,7 @@ func (e *HistoryEntry) addContent(record Record) {
 		provenanceDigest: sha256.Sum256(record.Provenance),
 		hasProvenance:    len(record.Provenance) > 0 && !envelope.IsErased(record.Provenance),
 	}
+	e.NamesNoBase = e.link.isProof && e.link.digestPrefix == 0
 	e.ValueBytes = len(record.Value)
 	e.Content = ContentValue
 	if record.Deleted {

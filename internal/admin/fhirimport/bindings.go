@@ -214,7 +214,9 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 		base, isUnbound := s.computeBase(current), s.takeUnbindRequest(current)
 		s.addGroupClaim(current, base)
 		next := s.applyClaim(base, current)
-		if s.isRoutine(current, next) && !isUnbound && len(current.claim.Persons) == 0 {
+		// A client may have stored another person since the source's last Patient, which this export need not repeat.
+		comparesPerson := len(current.claim.Persons) > 0 || (current.claim.ChartID != "" && next.Person != nil)
+		if s.isRoutine(current, next) && !isUnbound && !comparesPerson {
 			continue
 		}
 		tasks = append(tasks, bulk.Task{Run: func(ctx context.Context) error {

@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -25,7 +26,9 @@ type thefts struct {
 }
 
 func (m *recoveryModel) reportChart(chartID int, violation string) {
-	if m.isForged[chartID] && !m.isReverting {
+	// A revert returns what an earlier thief has written.
+	isByOtherThief := func(version *archivedVersion) bool { return slices.Contains(m.thiefIDs, version.author.Client) }
+	if m.isForged[chartID] && (!m.isReverting || slices.ContainsFunc(m.archive.versions[m.archive.GetRecordID(formatKey(chartID))], isByOtherThief)) {
 		m.isSpoiled[chartID] = true
 		m.counts["spoiled"]++
 		return

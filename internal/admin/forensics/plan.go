@@ -185,7 +185,11 @@ func mayBeLost(own, earlier []records.HistoryEntry) bool {
 	followsTarget := func(entry records.HistoryEntry) bool {
 		return entry.Effect == records.EffectApplied && entry.CommitEpoch > target.CommitEpoch && entry.Time.After(target.Time)
 	}
-	return slices.ContainsFunc(own, isBelowTarget) || (own[len(own)-1].Base.IsZero() && slices.ContainsFunc(earlier, followsTarget))
+	mayFollowLoss := func(entry records.HistoryEntry) bool {
+		return entry.NamesNoBase && entry.CommitEpoch > target.CommitEpoch
+	}
+	return slices.ContainsFunc(own, isBelowTarget) || slices.ContainsFunc(own, mayFollowLoss) ||
+		(own[len(own)-1].Base.IsZero() && slices.ContainsFunc(earlier, followsTarget))
 }
 
 // hasEverySuccessor reports whether entries provably have every version that has taken effect since the last of them.
