@@ -24,3 +24,8 @@ Deleting every reverted `Patient` first would hide patients whose person never c
 A seed took 0.3 s on average over `failedSeeds` and 20 others. One seed in a hundred took 10 s: its restore repeats an erasure, which writes all 4,096 shards of an unfinished source.
 `limitShards` now narrows that set during the restore, for the new seeds only, because fewer writes would move the kills of the old ones.
 A seed then takes 0.1 s with `TMPDIR` in memory and `GOGC=400`. Of that, 57% is the product's encoding and decoding of ledgers with gob, and the model's checks and exports are 11%.
+
+## Campaign
+
+10,700 seeds between 7200000 and 7224499 ran to their end while the fixes were made, and seven failed after the first repairs: five bugs and two errors of the model.
+Seeds 7230000 to 7232999 pass with all fixes. At that rate of failures, the remaining 47,000 of the 50,000 that are due will probably find more. They take about 80 minutes of CPU.
