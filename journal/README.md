@@ -58,6 +58,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [The client's cost at the peak](flat-first-round.md)
 - [Lost datagrams caused handshakes, which caused more loss](loss-and-handshakes.md)
 - [One budget for the memory that no caller has reserved](abandoned-transfers.md)
+- [Frames beyond a server's memory budgets wait on its disk](transfer-spool.md)
 
 ## Servers and storage
 
@@ -109,6 +110,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [A source belongs to a site](source-sites.md)
 - [A party that serves or votes first gets the current revocation list](fresh-revocation-lists.md)
 - [The list of erasures is the authority for every reader](erasure-digest.md)
+- [What follows an erasure](erasure-order.md)
+- [A revert of a whole chart](revert-of-a-chart.md)
 - [A chart's history withholds a patient who has left it](departures.md)
 - [What history and revert may conclude](history-evidence.md)
 - [Which limits of erasure, history and revert are necessary](history-limits.md)
@@ -131,8 +134,10 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [One rule resolves references](reference-resolution.md)
 - [A dose keeps the Medication that it was written for](medication-versions.md)
 - [A second patient joins a chart only on evidence](evidence-of-identity.md)
-- [An empty list is an answer only for an exported type](exported-types.md)
+- [An empty list is an answer only with proof](exported-types.md)
+- [A list without imported entries needs a source that has its patient](lists-without-imported-entries.md)
 - [A person whose entries are in several charts](merged-patients.md)
+- [The differences that the twin fuzzer reports](twin-fuzzer-differences.md)
 
 ## Import and backup
 

@@ -106,7 +106,10 @@ If too few sites would remain, pass an inventory that adds one.
 After an interruption, run the command again.`,
 		Example: `  maskstore cluster quarantine --config admin.toml "Mercy General"`,
 		Args:    cobra.ExactArgs(1),
-	}, runQuarantine)
+	}, func(a *administration, arguments []string) error {
+		err := runQuarantine(a, arguments)
+		return errors.Join(err, a.choiceErr)
+	})
 	addInventoryFlag(command, false)
 	addTimeoutFlag(command, defaultTimeout)
 	command.Flag("timeout").Usage += " to confirm the revocation"
@@ -159,6 +162,8 @@ type administration struct {
 	*daemon.Connection
 	command       *cobra.Command
 	configuration config.Client
+	// choiceErr names the removed sites whose clients applyChange has left without a decision.
+	choiceErr error
 }
 
 // addAdministration makes command connect with admin.toml and call run.
@@ -174,7 +179,7 @@ func addAdministration(command *cobra.Command, run func(a *administration, argum
 			return err
 		}
 		defer connection.Close()
-		connection.RunTask(func() { err = run(&administration{connection, command, configuration}, arguments) })
+		connection.RunTask(func() { err = run(&administration{Connection: connection, command: command, configuration: configuration}, arguments) })
 		return err
 	}
 	return command
@@ -213,7 +218,7 @@ func (a *administration) lockChanges() (authority *pki.Authority, unlock func() 
 }
 
 // applyChange calls getTarget under the lock, with the latest map installed.
-// An urgent change reports a missing choice for a removed site at its end, and any other refuses to start.
+// If it sets a.choiceErr, only an urgent change starts.
 func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarget func() ([]cluster.Server, error)) error {
 	authority, unlock, err := a.lockChanges()
 	if err != nil {
@@ -238,12 +243,12 @@ func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarg
 	if err := plan.writeText(a.command.OutOrStdout()); err != nil {
 		return err
 	}
-	choiceErr := plan.RemovedSites.CheckChoices()
-	if choiceErr != nil && !isUrgent {
+	a.choiceErr = plan.RemovedSites.CheckChoices()
+	if a.choiceErr != nil && !isUrgent {
 		if err := membership.ConfirmMap(a); errors.Is(err, cluster.ErrFork) { // Its end undoes the removal.
 			return err
 		}
-		return choiceErr
+		return a.choiceErr
 	}
 	if err := issuer.SaveSiteRemoval(plan.RemovedSites); err != nil {
 		return err
@@ -257,7 +262,7 @@ func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarg
 	if err != nil && !errors.Is(err, membership.ErrFaultyMembers) {
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}
-	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites), choiceErr); err != nil {
+	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites)); err != nil {
 		return err
 	}
 	return waitUntilServing(a.command, serviceTimeout)

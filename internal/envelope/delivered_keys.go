@@ -74,7 +74,15 @@ func (s *Secrets) mergeValueKeys(delivered *Secrets) error {
 // only their hosts' clocks order them, so newerID must name one of those keys. The keys of its copy become the newer ones.
 func (s *Secrets) MergeForkedValueKeys(other *Secrets, newerID KeyID) error {
 	if other.RecordIDSecret != s.RecordIDSecret || s.hasValueKeysOf(other) || other.hasValueKeysOf(s) {
-		return s.mergeValueKeys(other)
+		if err := s.mergeValueKeys(other); err != nil {
+			return err
+		}
+		lastID := s.ValueKeys[len(s.ValueKeys)-1].ID
+		if newerID != (KeyID{}) && (!s.hasValueKey(newerID) || other.hasValueKey(newerID) != other.hasValueKey(lastID)) {
+			return fmt.Errorf("--newer-key is %s, but the secrets files have %s as the newest key; if an earlier run has named the wrong one, "+
+				"delete the other copy's new keys from this copy's file, and run the command again", newerID, lastID)
+		}
+		return nil
 	}
 	if s.hasValueKey(newerID) == other.hasValueKey(newerID) {
 		return fmt.Errorf("this copy has added the keys %s, and the other %s; name the newest active one of those in --newer-key",

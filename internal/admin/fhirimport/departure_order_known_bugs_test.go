@@ -20,26 +20,24 @@ func (f misfiledFixture) readFormerChartsDepartures() map[string]erasurelist.Dep
 
 // s3erase-1: clients read the imported values of a list whose departure has SparesImports.
 func TestErasureOfOneFormerPatientLeavesAnothersDepartureToBeRecorded(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3erase-1", "no departure withholds the imported values", func(t *testing.T) {
-		f := misfiledFixture{erasureFixture: erasureFixture{testCluster: newNamedCluster(t, "first")}}
-		f.eraser = f.newEraser(t.TempDir() + "/erasures.json")
-		otherLines := []string{formatPatient(8, "secret-name", 1940), formatAllergy("b", 8, "egg")}
-		f.checkConflicts(f.addPatientMap(f.newImport("south", otherLines...), "8,2"))
-		_, err := f.undoRun("south-1")
-		requireNoError(t, err)
-		delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
+	f := misfiledFixture{erasureFixture: erasureFixture{testCluster: newNamedCluster(t, "first")}}
+	f.eraser = f.newEraser(t.TempDir() + "/erasures.json")
+	otherLines := []string{formatPatient(8, "secret-name", 1940), formatAllergy("b", 8, "egg")}
+	f.checkConflicts(f.addPatientMap(f.newImport("south", otherLines...), "8,2"))
+	_, err := f.undoRun("south-1")
+	requireNoError(t, err)
+	delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
 
-		f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines[0]), "7,2"))
-		_, err = f.undoRun("north-1")
-		requireNoError(t, err)
-		f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines[0]), "7,0"))
-		f.erasePatient()
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines[0]), "7,2"))
+	_, err = f.undoRun("north-1")
+	requireNoError(t, err)
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines[0]), "7,0"))
+	f.erasePatient()
 
-		f.checkConflicts(f.addPatientMap(f.newImport("south", otherLines...), "8,1"))
-		if departure, isRecorded := f.readFormerChartsDepartures()[formatKey(2)]; !isRecorded || departure.SparesImports {
-			t.Errorf("no departure withholds the imported values of %s after its source's import", formatKey(2))
-		}
-	})
+	f.checkConflicts(f.addPatientMap(f.newImport("south", otherLines...), "8,1"))
+	if departure, isRecorded := f.readFormerChartsDepartures()[formatKey(2)]; !isRecorded || departure.SparesImports {
+		t.Errorf("no departure withholds the imported values of %s after its source's import", formatKey(2))
+	}
 }
 
 // s3erase-4: clients read every archived value of a list that no departure names, and that no erasure has destroyed.

@@ -46,9 +46,8 @@ func (s *bindingStage) addUnrecordedDepartures(ctx context.Context) error {
 func (s *bindingStage) addDepartureIfUnrecorded(ctx context.Context, former chartPatient) error {
 	record, _, err := readStateRecord(ctx, s.store, records.FormatDeparturesKey(former.chartID))
 	departures, _, _ := bulk.DecodeState[erasurelist.Departures](record.Plaintext) // a damaged record names nobody
-	departure, hasDeparture := departures.Lists[chart.FormatPatientKey(former.chartID)]
-	isErased := hasDeparture && len(departure.Patients) == 0
-	if err != nil || isErased || slices.Contains(departure.Patients, newSourcePatient(s.source.Name, former.patient)) {
+	departure := departures.Lists[chart.FormatPatientKey(former.chartID)]
+	if err != nil || slices.Contains(departure.Patients, newSourcePatient(s.source.Name, former.patient)) {
 		return err
 	}
 	shard, _, err := bulk.ReadState[ledgerShard](ctx, s.store, formatShardKey(s.source.Name, plan.GetPatientShard(former.patient)))
