@@ -179,7 +179,9 @@ func addAdministration(command *cobra.Command, run func(a *administration, argum
 			return err
 		}
 		defer connection.Close()
-		connection.RunTask(func() { err = run(&administration{Connection: connection, command: command, configuration: configuration}, arguments) })
+		connection.RunTask(func() {
+			err = run(&administration{Connection: connection, command: command, configuration: configuration}, arguments)
+		})
 		return err
 	}
 	return command
