@@ -112,6 +112,7 @@ type watch struct {
 	directoryNumber   wire.DirectoryNumber
 	isNumberRequested bool
 	unordered         unorderedDirectory
+	firstTerms        firstTerms
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 
@@ -230,6 +231,7 @@ func (a *Agent) pollTerms(server cluster.Server) {
 		a.terms.GetAdvanceDelay = func(partition uint32) time.Duration { return a.roster.GetAdvanceDelay(partition) }
 		if a.options.Positions != nil {
 			a.terms.HasIntactDisk = a.hasIntactDisk
+			a.terms.ObserveReport = a.recordFirstTerm
 		}
 	}
 	a.terms.PollServer(server.ID)

@@ -80,7 +80,25 @@ func (a *Agent) orderUnknownDirectory(server cluster.Server, watch *watch, saved
 	return saved, errUncheckedDisk
 }
 
-// memberTerm is one member's report for one partition.
+// firstTerms has the first report of each partition that this agent has received from a server under bootID.
+// A file of release 0.6.0 precedes the agent's start, so the floor of its directory has not caused a later advance.
+type firstTerms struct {
+	bootID  uint64
+	reports map[uint32]wire.TermReport // by partition; never iterated
+}
+
+// recordFirstTerm records the current term of a server that has had an old disk, because that disk may have lacked a floor's term.
+func (a *Agent) recordFirstTerm(server cluster.Server, bootID uint64, partition uint32, report wire.TermReport) {
+	watch := a.getWatch(server.ID)
+	if watch.firstTerms.reports == nil || watch.firstTerms.bootID != bootID {
+		watch.firstTerms = firstTerms{bootID, map[uint32]wire.TermReport{}}
+	}
+	if _, isRecorded := watch.firstTerms.reports[partition]; !isRecorded || watch.oldDirectoryID != 0 {
+		watch.firstTerms.reports[partition] = report
+	}
+}
+
+// memberTerm is one member's first report for one partition.
 type memberTerm struct {
 	watch  *watch
 	bootID uint64
@@ -104,7 +122,9 @@ func (a *Agent) compareGroupTerms(clusterMap *cluster.Map) {
 	bootIDs := map[string]uint64{}
 	// The agent's own Caller refuses the terms of unchecked disks.
 	remote.NewCaller(a.env).VisitTermReports(clusterMap, func(server cluster.Server, bootID uint64, partition uint32, report wire.TermReport) {
-		member := memberTerm{a.getWatch(server.ID), bootID, report}
+		a.recordFirstTerm(server, bootID, partition, report)
+		watch := a.getWatch(server.ID)
+		member := memberTerm{watch, bootID, watch.firstTerms.reports[partition]}
 		groups[partition] = append(groups[partition], member)
 		if member.isUnordered() {
 			bootIDs[server.ID] = bootID
