@@ -18,6 +18,6 @@ The first fix let two wall clocks, the members' and the writer's, stand in for m
 | From a backup | Its newest request counts as made at the restore. | `TestRequestOfABackupOutlastsAStepOfAllClocks` |
 | Stamped in another epoch | A member with another run ID proves no time. | `TestMembershipChangeLetsNoClockExpireARequest` |
 
-That revives, once and for 15 minutes, the requests that an idle record had at its last write. They refuse only true repetitions, or fill a table that was full then.
+That revives, once and for 15 minutes, the requests that an idle record had at its last write. They refuse only true repetitions, or fill a table that was full then. [Tags and the ID 0](restart-renews-expired-requests.md) needed an exception.
 A refusal by a FHIR tag stores the new stamp, or the tag would never age (`TestRefusalByATagStoresItsStamp`).
 While clients or most servers run cde44df9, wall clocks still decide, as they did in that release. The ID 0 of a backup is [not revived](repeated-request-is-not-recognized-after-restore.md).

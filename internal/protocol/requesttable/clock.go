@@ -29,6 +29,7 @@ const (
 	// stampOutcome marks the group of evicted requests that encodes a Stamp. Release 0.6.0 keeps it like any other.
 	stampOutcome Outcome = 4
 	// The first byte of each ID in that group is a member's index plus 1, or one of these.
+	cutoffField    = 0xfc
 	epochField     = 0xfd
 	offsetField    = 0xfe
 	lastEntryField = 0xff
@@ -46,6 +47,8 @@ type Stamp struct {
 	// lastEntryTag, unless 0, is the computeEntryTag of the last entry that the stamp covers.
 	// A client of release 0.6.0 has added the later ones, and dated them by its own clock.
 	lastEntryTag uint64
+	// cutoffSeconds, unless 0, is the time up to which tags and wildcards have expired (cutoff.go).
+	cutoffSeconds uint32
 }
 
 // computeEntryTag never returns id, which release 0.6.0 would then find among the evicted requests.
@@ -112,6 +115,7 @@ func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
 	if !isRecent && len(newStamp(now, readings).readings) == 0 {
 		shift = max(shift, readings.computeLead(), offset)
 	}
+	cutoffSeconds := t.prepareCutoff(readings, shift)
 	t.shiftTimes(shift, max(shift, readings.computeLead()), now)
 	t.Stamp.lastEntryTag = 0
 	if isRecent {
@@ -119,6 +123,7 @@ func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
 	} else {
 		t.Stamp = newStamp(tableTime, readings)
 	}
+	t.Stamp.cutoffSeconds = cutoffSeconds
 	if len(t.Stamp.readings) == 0 {
 		return false
 	}
@@ -304,13 +309,16 @@ func (t *Table) listEncodedGroups() EvictedRequests {
 		encoded := uint64(reading.member+1)<<wire.UptimeBits | uint64(reading.uptime)
 		group.ids = binary.BigEndian.AppendUint64(group.ids, encoded)
 	}
+	if t.Stamp.cutoffSeconds != 0 {
+		group.ids = binary.BigEndian.AppendUint64(group.ids, cutoffField<<wire.UptimeBits|uint64(t.Stamp.cutoffSeconds))
+	}
 	group.ids = binary.BigEndian.AppendUint64(group.ids, epochField<<wire.UptimeBits|t.Stamp.epoch)
 	group.ids = binary.BigEndian.AppendUint64(group.ids, offsetField<<wire.UptimeBits|uint64(t.Stamp.offsetSeconds))
 	group.ids = binary.BigEndian.AppendUint64(group.ids, cmp.Or(t.Stamp.lastEntryTag, t.computeLastEntryTag()))
 	return append(slices.Clip(t.Evicted), group)
 }
 
-// decodeStamp returns the zero Stamp unless group has each member once, in order, and then the three other fields.
+// decodeStamp returns the zero Stamp unless group has each member once, in order, and then the other fields, of which the cutoff is optional.
 func decodeStamp(group requestGroup) Stamp {
 	readingCount := group.countIDs() - 3
 	if readingCount < 1 {
@@ -321,6 +329,10 @@ func decodeStamp(group requestGroup) Stamp {
 		return Stamp{}
 	}
 	stamp := Stamp{unixSeconds: group.unixSeconds, epoch: epoch & fieldValueMask, offsetSeconds: uint32(offset), lastEntryTag: lastEntryTag}
+	if cutoff := group.getID(readingCount - 1); cutoff>>wire.UptimeBits == cutoffField && readingCount > 1 {
+		stamp.cutoffSeconds = uint32(cutoff)
+		readingCount--
+	}
 	previousMember := -1
 	for index := range readingCount {
 		encoded := group.getID(index)

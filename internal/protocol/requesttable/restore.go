@@ -33,7 +33,7 @@ func (t *Table) AppendMarker(requests []Request) []Request {
 }
 
 func (r *Request) raiseTime(other Request) {
-	if int32(other.UnixSeconds-r.UnixSeconds) > 0 {
+	if isAfter(other.UnixSeconds, r.UnixSeconds) {
 		r.UnixSeconds = other.UnixSeconds
 	}
 }
@@ -83,7 +83,7 @@ func (t *Table) AddUnknownRequests(requests []Request, etag wire.Version, now ti
 			continue
 		}
 		index := len(t.Entries)
-		for index > 0 && int32(t.Entries[index-1].UnixSeconds-request.UnixSeconds) > 0 {
+		for index > 0 && isAfter(t.Entries[index-1].UnixSeconds, request.UnixSeconds) {
 			index--
 		}
 		t.Entries = slices.Insert(t.Entries, index, entry)

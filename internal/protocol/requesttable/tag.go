@@ -16,15 +16,15 @@ func AddTag(randomID, tag uint64) uint64 { return max((tag&tagMask)|(randomID&^t
 
 // HasTag reports whether t has an unexpired request with tag, or may have lost one.
 func (t *Table) HasTag(tag uint64, now time.Time) bool {
-	return t.Evicted.hasTag(tag, now) || slices.ContainsFunc(t.Entries, func(entry Entry) bool {
-		return entry.ID&tagMask == tag&tagMask && !isExpired(entry.UnixSeconds, now)
+	return t.hasEvictedTag(tag, now) || slices.ContainsFunc(t.Entries, func(entry Entry) bool {
+		return entry.ID&tagMask == tag&tagMask && !t.Stamp.hasExpiredTag(entry.UnixSeconds, now)
 	})
 }
 
-func (e *EvictedRequests) hasTag(tag uint64, now time.Time) bool {
-	return slices.ContainsFunc(*e, func(group requestGroup) bool {
+func (t *Table) hasEvictedTag(tag uint64, now time.Time) bool {
+	return slices.ContainsFunc(t.Evicted, func(group requestGroup) bool {
 		index, _ := group.searchID(tag & tagMask)
 		isFound := index < group.countIDs() && group.getID(index)&tagMask == tag&tagMask
-		return (isFound || group.getID(0) == wildcardID) && !isExpired(group.unixSeconds, now)
+		return (isFound || group.getID(0) == wildcardID) && !t.Stamp.hasExpiredTag(group.unixSeconds, now)
 	})
 }
