@@ -1,9 +1,12 @@
 # After a move, the copy of a successful conditional write gets a conflict
 
-- **ID:** s3write-2. **Promises:** C2, C8, RQ2. **Status:** open. cde44df9 has it too.
+- **ID:** s3write-2. **Promises:** C2, C8, RQ2. **Status:** fixed. cde44df9 has it too.
 - **Found by:** a model-run tester of the fixes of request IDs.
 - **Symptom:** `put --if-version V --request-id first` succeeds, and the cluster moves to other secrets. The copy exits with 6, which means that it had no effect, although the record has its value.
   So do `--if-absent` and HTTP writes with one `If-Match`. A caller that then reads and edits again makes its change twice.
 - **Cause:** The copy has another stored ID, and `findResultOfID` ignores the wildcard for an anchored request. The horizon does not stop it, and `findResult` calls `mayBeLost` only after a recovery.
-- **Rule:** If a record was restored under other secrets, a request with an ID gets a conflict only if its expected version is provably one of this cluster.
-- **Test:** `TestCopyOfAConditionalWriteGetsNoConflictAfterAMove` in internal/admin/backup is an expected failure.
+- **Fix:** Restore adds an entry with the ID 2^64−1, which only clients of cde44df9 evict. Beside it, a request with an ID gets a conflict only if an entry has its expected version.
+- **Rejected:** A higher horizon. Positions restart in the new cluster, so an old version can be above it.
+- **Cost:** One entry for each moved record that had requests. On such a record, a request with an ID gets an unknown outcome, for good, if it expects an absence or a replaced version from a plain write.
+  A record with a horizon already answers both like that after a recovery.
+- **Tests:** `TestCopyOfAConditionalWriteGetsNoConflictAfterAMove` in internal/admin/backup, and `TestMoveOutlastsEvictions` in internal/protocol/requesttable.

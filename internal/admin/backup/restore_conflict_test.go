@@ -3,29 +3,41 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
+// s3write-2
 func TestCopyOfAConditionalWriteGetsNoConflictAfterAMove(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "s3write-2", "the copy of a successful write", func(t *testing.T) {
-		const request = "put note value --if-absent --request-id first"
-		source, target := startCluster(t, 0), startCluster(t, 0)
-		r := source.NewCommandRunner()
-		r.WriteFile("value", "50 mg")
-		r.CheckCommand(request, 0, "")
-		r.CheckCommand("export backup", 0, "")
-		adminConfig, err := config.LoadClient(r.ConfigPath)
+	source, target := startCluster(t, 0), startCluster(t, 0)
+	r := source.NewCommandRunner()
+	formatEdit := func(requestID string) string {
+		r.CheckCommand("get edited --version-file version", 0, "")
+		version, err := os.ReadFile(filepath.Join(r.Directory, "version"))
 		requireNoError(t, err)
-		requireNoError(t, os.Symlink(adminConfig.SecretsFile, filepath.Join(r.Directory, "secrets")))
-		r = r.UseConfig(target.Processes.AdminConfigPath())
-		r.CheckCommand("restore --no-erasure-log --secrets secrets backup", 0, "stored 1")
-		command := r.NewCommand(request)
-		if err := command.Run(); command.ProcessState.ExitCode() == 6 {
-			t.Errorf("the copy of a successful write has ended with %v, expected a success or an unknown outcome", err)
-		}
-	})
+		return "put edited value --if-version " + strings.TrimSpace(string(version)) + " --request-id " + requestID
+	}
+	r.WriteFile("value", "50 mg")
+	r.CheckCommand("put edited value", 0, "")
+	requests := []string{"put note value --if-absent --request-id first", formatEdit("second")}
+	for _, request := range requests {
+		r.CheckCommand(request, 0, "")
+	}
+	r.CheckCommand("export backup", 0, "")
+	adminConfig, err := config.LoadClient(r.ConfigPath)
+	requireNoError(t, err)
+	requireNoError(t, os.Symlink(adminConfig.SecretsFile, filepath.Join(r.Directory, "secrets")))
+	r = r.UseConfig(target.Processes.AdminConfigPath())
+	r.CheckCommand("restore --no-erasure-log --secrets secrets backup", 0, "stored 2")
+	for _, request := range requests {
+		r.CheckCommand(request, 5, "")
+	}
+	for _, requestID := range []string{"third", "fourth"} { // Versions of the new cluster still get conflicts.
+		edit := formatEdit(requestID)
+		r.CheckCommand(edit, 0, "")
+		r.CheckCommand(edit+"-other", 6, "")
+	}
 }

@@ -55,6 +55,10 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	if c.request.ID != 0 && current.Generation != 0 && mayBeLost(expected, etag, table) {
 		return nil, ErrEntryEvicted
 	}
+	// Only an entry shows that an ETag is of this cluster. An absence may have been that of the former one.
+	if c.request.ID != 0 && table.HasMoved() && (c.request.ExpectsNoRecord || !hasEntryWithETag(table, expected)) {
+		return nil, ErrEntryEvicted
+	}
 	if c.request.ID != 0 && c.request.mayPredateTable(etag, table, c.votedTime) {
 		return nil, ErrEntryEvicted
 	}
@@ -106,8 +110,11 @@ func mayBeLost(expected, current wire.Version, table *requesttable.Table) bool {
 	if !expected.Position().Less(current.Position()) {
 		return true
 	}
-	isRecorded := slices.ContainsFunc(table.Entries, func(entry requesttable.Entry) bool { return isSameETag(entry.ETag, expected) })
-	return table.Horizon != wire.Position{} && !isRecorded
+	return table.Horizon != wire.Position{} && !hasEntryWithETag(table, expected)
+}
+
+func hasEntryWithETag(table *requesttable.Table, etag wire.Version) bool {
+	return slices.ContainsFunc(table.Entries, func(entry requesttable.Entry) bool { return isSameETag(entry.ETag, etag) })
 }
 
 // mayPredateTable reports whether a copy of r may have replaced r.Expected while records had no request tables.

@@ -11,7 +11,7 @@ import (
 // isRefusedAfterMove restores requests under other secrets, and reports whether any new ID then has an outcome.
 func isRefusedAfterMove(requests []Request, now time.Time) bool {
 	var restored Table
-	restored.AddUnknownRequests(AlignRequests(ConvertBackupRequests(requests, true), ClockReadings{VotedTime: now, OwnTime: now}), wire.Version{}, now)
+	restored.AddUnknownRequests(AlignRequests(ConvertBackupRequests(requests, true, startTime), ClockReadings{VotedTime: now, OwnTime: now}), wire.Version{}, now)
 	_, isFound := restored.Evicted.FindOutcome(999, now)
 	return isFound
 }
@@ -27,9 +27,9 @@ func TestMoveRefusesRequestsOnlyWhileACopyCanArrive(t *testing.T) {
 		elapsed   time.Duration
 		isRefused bool
 	}{
-		"recent":                    {mixed.AppendMarker(mixed.ListRequests()), Retention, true},
-		"expired":                   {mixed.AppendMarker(mixed.ListRequests()), Retention + time.Minute, false},
-		"only anchored":             {onlyAnchored.AppendMarker(onlyAnchored.ListRequests()), Retention, false},
+		"recent":                    {mixed.AppendMarker(mixed.ListRequests(), startTime), Retention, true},
+		"expired":                   {mixed.AppendMarker(mixed.ListRequests(), startTime), Retention + time.Minute, false},
+		"only anchored":             {onlyAnchored.AppendMarker(onlyAnchored.ListRequests(), startTime), Retention, false},
 		"recent, without a marker":  {mixed.ListRequests(), Retention + time.Minute, true},
 		"expired, without a marker": {mixed.ListRequests(), 2*Retention + time.Minute, false},
 		"none":                      {nil, 0, false},
@@ -44,8 +44,24 @@ func TestMoveToAClusterWithFastClocksRefusesACopy(t *testing.T) {
 	knownbug.ExpectFailure(t, "listed-3", "a copy would apply again", func(t *testing.T) {
 		table := Table{Entries: []Entry{NewEntry(2, startTime, Applied, wire.Version{})}}
 		const lead = Retention + time.Minute
-		if !isRefusedAfterMove(table.AppendMarker(table.ListRequests()), startTime.Add(lead)) {
+		if !isRefusedAfterMove(table.AppendMarker(table.ListRequests(), startTime), startTime.Add(lead)) {
 			t.Errorf("a copy would apply again if the new servers and the restoring host are %v ahead", lead)
 		}
 	})
+}
+
+// s3write-2
+func TestMoveOutlastsEvictions(t *testing.T) {
+	for _, hasOtherSecrets := range []bool{false, true} {
+		var table Table
+		requests := ConvertBackupRequests([]Request{{ID: 2, UnixSeconds: uint32(startTime.Unix())}}, hasOtherSecrets, startTime)
+		table.AddUnknownRequests(requests, wire.Version{}, startTime)
+		for index := range 2 * MaxEntryCount {
+			now := startTime.Add(time.Duration(index/(MaxEntryCount+10)) * time.Hour)
+			table.Entries = append(table.Entries, NewEntry(uint64(10+index), now, Applied, wire.Version{}))
+			if table.EvictEntries(now, MaxEntryCount); table.HasMoved() != hasOtherSecrets || len(table.Entries) > MaxEntryCount {
+				t.Fatalf("after write %d, HasMoved is %t with %d entries, expected %t", index, table.HasMoved(), len(table.Entries), hasOtherSecrets)
+			}
+		}
+	}
 }

@@ -29,7 +29,7 @@ func alignAfterRestart(t *testing.T, fillTable func(*Table, ClockReadings)) (ali
 
 func TestRestartDoesNotRenewTheRefusalAfterAMove(t *testing.T) {
 	table, now := alignAfterRestart(t, func(table *Table, readings ClockReadings) {
-		requests := ConvertBackupRequests([]Request{{ID: 2, UnixSeconds: uint32(readings.VotedTime.Unix())}}, true)
+		requests := ConvertBackupRequests([]Request{{ID: 2, UnixSeconds: uint32(readings.VotedTime.Unix())}}, true, readings.VotedTime)
 		table.AddUnknownRequests(AlignRequests(requests, readings), wire.Version{}, readings.VotedTime)
 	})
 	if _, isFound := table.Evicted.FindOutcome(999, now); isFound {
@@ -135,7 +135,7 @@ func TestRestoreDoesNotRenewTheRefusalOfASecondMove(t *testing.T) {
 		now := readings.VotedTime
 		table.AlignTimes(readings)
 		table.AddUnknownRequests(AlignRequests([]Request{{ID: 2, UnixSeconds: uint32(now.Add(-time.Hour).Unix())}}, readings), wire.Version{}, now)
-		if isRefusedAfterMove(table.AppendMarker(table.ListRequests()), now) {
+		if isRefusedAfterMove(table.AppendMarker(table.ListRequests(), now), now) {
 			t.Error("a new request is refused an hour after the last write")
 		}
 	})

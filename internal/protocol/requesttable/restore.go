@@ -1,6 +1,7 @@
 package requesttable
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,16 +18,31 @@ type Request struct {
 // Release 0.6.0 writes none, and restores it like any other.
 const markerID = 1
 
-// AppendMarker takes the result of t.ListRequests.
-func (t *Table) AppendMarker(requests []Request) []Request {
+// moveID names the entry of a record that was restored under other secrets. No writer of this release evicts it.
+const moveID = math.MaxUint64
+
+// HasMoved reports whether a request may have taken effect under another stored ID, and with an ETag of another cluster.
+func (t *Table) HasMoved() bool {
+	_, isFound := t.FindEntry(moveID)
+	return isFound
+}
+
+// AppendMarker takes the result of t.ListRequests. A request that no stamp covers counts as made at now,
+// because a client of release 0.6.0 has dated it by a clock that may be slow.
+func (t *Table) AppendMarker(requests []Request, now time.Time) []Request {
 	if len(requests) == 0 {
 		return nil
 	}
 	marker := Request{ID: markerID, UnixSeconds: requests[len(requests)-1].UnixSeconds - maxLeadSeconds}
 	evictedCount := len(requests) - len(t.Entries)
+	coveredCount, isKnown := t.countCoveredEntries()
 	for index, request := range requests {
-		if index < evictedCount || !t.Entries[index-evictedCount].IsAnchored {
-			marker.raiseTime(request)
+		if index >= evictedCount && t.Entries[index-evictedCount].IsAnchored {
+			continue
+		}
+		marker.raiseTime(request)
+		if len(t.Stamp.readings) == 0 || !isKnown || index >= evictedCount+coveredCount {
+			marker.raiseTime(Request{UnixSeconds: uint32(now.Unix())})
 		}
 	}
 	return append(requests, marker)
@@ -40,7 +56,8 @@ func (r *Request) raiseTime(other Request) {
 
 // ConvertBackupRequests returns the requests to restore, without the marker. Under other secrets a copy has another ID,
 // so every unanchored request then has the outcome Unknown until those of the backup have expired.
-func ConvertBackupRequests(requests []Request, hasOtherSecrets bool) []Request {
+// Without a marker, they count as made no earlier than exportedAt.
+func ConvertBackupRequests(requests []Request, hasOtherSecrets bool, exportedAt time.Time) []Request {
 	if len(requests) == 0 {
 		return nil
 	}
@@ -49,12 +66,14 @@ func ConvertBackupRequests(requests []Request, hasOtherSecrets bool) []Request {
 	if last.ID == markerID {
 		requests = requests[:len(requests)-1]
 	} else {
+		wildcard.raiseTime(Request{UnixSeconds: uint32(exportedAt.Unix())})
 		for _, request := range requests {
 			wildcard.raiseTime(request)
 		}
 	}
-	if hasOtherSecrets {
-		return append(slices.Clip(requests), wildcard)
+	if hasOtherSecrets && len(requests) > 0 {
+		move := Request{ID: moveID, UnixSeconds: requests[len(requests)-1].UnixSeconds}
+		return append(slices.Clip(requests), move, wildcard)
 	}
 	return requests
 }

@@ -148,7 +148,7 @@ func (t *Table) EvictEntries(now time.Time, maxCount int) {
 			break
 		}
 		t.Entries = t.Entries[1:]
-		if index >= firstKeptWrite && oldest.mayBeWrite() {
+		if oldest.ID == moveID || (index >= firstKeptWrite && oldest.mayBeWrite()) {
 			keptWrites = append(keptWrites, oldest)
 		} else {
 			t.recordEviction(oldest, now)
