@@ -22,6 +22,8 @@ type editedCluster struct {
 	client *maskstore.Client
 	// hasLostWrites means that a request may be the copy of a write that took effect and was lost with its request ID.
 	hasLostWrites bool
+	// hasMoved means that a request may be the copy of a write that took effect under other secrets. A 412 would deny that.
+	hasMoved bool
 }
 
 func startEditedCluster(t *testing.T, faults int) editedCluster {
@@ -65,8 +67,12 @@ func (c editedCluster) requireNoMatch(key string, stale maskstore.Version, expec
 		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
 			response := callGateway(t, c.Cluster, method, key, "lost", "If-Match", eTag)
 			isUnknown := c.hasLostWrites && method != http.MethodGet && response.status == http.StatusGatewayTimeout
-			if response.status != http.StatusPreconditionFailed && !isUnknown {
-				t.Errorf("%s %s with the ETag %s returned %+v, expected status 412", method, key, eTag, response)
+			expected := http.StatusPreconditionFailed
+			if c.hasMoved && method != http.MethodGet {
+				expected = http.StatusGatewayTimeout
+			}
+			if response.status != expected && !isUnknown {
+				t.Errorf("%s %s with the ETag %s returned %+v, expected status %d", method, key, eTag, response, expected)
 			}
 		}
 	}
@@ -85,6 +91,7 @@ func TestStaleVersionMatchesNothingInANewCluster(t *testing.T) {
 	backupPath := filepath.Join(t.TempDir(), "records.backup")
 	source.cli.requireExit(0, "export", backupPath)
 	target.cli.requireExit(0, "restore", backupPath, "--secrets", filepath.Join(source.Directory, "secrets.toml"))
+	target.hasMoved = true
 	target.requireNoMatch("restored", first, "latex,penicillin")
 	target.replaceValue("edited", "latex,sulfa,egg")
 	target.requireNoMatch("edited", second, "latex,sulfa,egg")
