@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"path"
 	"reflect"
 	"sync"
 	"time"
@@ -267,9 +266,9 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			if !b.hasOtherSources {
 				return false
 			}
-			patient, err := b.ReadIfDecryptable(ctx, chart.FormatPatientKey(chart.ParsePatientID(list.Key)))
+			isNamed, err := b.isListNamed(ctx, list.Key)
 			lookupErr = cmp.Or(lookupErr, err)
-			return chart.HasListType(envelope.FindListTypes(patient.Provenance), path.Base(list.Key))
+			return isNamed
 		},
 		IsSlotUnused: func(slot wire.Version) bool {
 			isUnused, err := b.Records.IsSlotUnused(ctx, list.Key, slot)

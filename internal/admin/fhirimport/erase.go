@@ -301,7 +301,7 @@ func (s *sourceEraser) findFormerLists(ctx context.Context) error {
 func (s *sourceEraser) eraseShard(ctx context.Context, shard int) (int, error) {
 	return 0, rewriteState(ctx, s.store, formatShardKey(s.name, shard), func(stored *ledgerShard) error {
 		removeErasedCharts(stored, s.erasures)
-		maps.DeleteFunc(stored.Bindings, s.isUnboundFromErasedChart)
+		eraseBindings(stored.Bindings, s.erasures, s.isUnboundFromErasedChart)
 		return nil
 	})
 }

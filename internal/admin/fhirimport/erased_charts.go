@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -42,9 +43,24 @@ func removeErasedCharts(shard *ledgerShard, erasures bulk.Erasures) {
 		return
 	}
 	maps.DeleteFunc(shard.Ledgers, func(key string, _ merge.Ledger) bool { return erasures.HasChartKey(key) })
-	maps.DeleteFunc(shard.Bindings, func(_ fhir.SourcePatient, binding identity.Binding) bool {
+	eraseBindings(shard.Bindings, erasures, func(_ fhir.SourcePatient, binding identity.Binding) bool {
 		return binding.BelongsToCharts(erasures.HasPatient)
 	})
+}
+
+// eraseBindings removes the bindings for which isErased is true, apart from their MarkedKeys in charts that remain.
+// The source's next command clears those marks, after it has renewed the ones that another merge needs.
+func eraseBindings(bindings bindingMap, erasures bulk.Erasures, isErased func(fhir.SourcePatient, identity.Binding) bool) {
+	for patient, binding := range bindings {
+		if !isErased(patient, binding) {
+			continue
+		}
+		if keys := slices.DeleteFunc(slices.Clone(binding.MarkedKeys), erasures.HasChartKey); len(keys) > 0 {
+			bindings[patient] = identity.Binding{MarkedKeys: keys}
+		} else {
+			delete(bindings, patient)
+		}
+	}
 }
 
 // isErasedCase reports whether the export claims an erased chart for a patient that has no other. A patient that

@@ -121,3 +121,21 @@ func (s *sourceState) getArrival(runNumber int64) provenance.Arrival {
 	arrival.RunNumber = max(runNumber, s.LastRunNumber)
 	return arrival
 }
+
+// getReturnArrival returns merge.Source.ReturnArrival for an undo of the run with firstNumber, and perhaps of later ones.
+// A later run that remains may have omitted the resources of an absent patient, so only a new complete export has them.
+func (s *sourceState) getReturnArrival(firstNumber int64) provenance.Arrival {
+	arrival := provenance.Arrival{RunNumber: s.LastRunNumber + 1, ScopeHash: irregularScope}
+	hasLaterProof := false
+	for _, part := range s.listEvidence() {
+		for _, next := range part.Proofs {
+			arrival.Time = max(arrival.Time, next.End.Time+1)
+			isOfLists := next.Types != getTypeBit("Patient") && !next.IsEmptyType
+			hasLaterProof = hasLaterProof || (isOfLists && next.End.RunNumber > firstNumber)
+		}
+	}
+	if !hasLaterProof {
+		return provenance.Arrival{}
+	}
+	return arrival
+}

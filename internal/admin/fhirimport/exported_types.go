@@ -148,8 +148,10 @@ func coversPatient(proofs []proof, arrival provenance.Arrival, updatedAt int64) 
 
 // findChain is chainProofs for the proofs that hold for a patient with the given arrival.
 func findChain(proofs []proof, arrival provenance.Arrival) (chain proof, isUnbroken bool) {
-	// A run writes the Patients that it adds after all other lists.
-	isPending := func(p proof) bool { return !p.IsFinished && p.End.RunNumber != arrival.RunNumber }
+	// A run writes the Patients that it adds after all other lists. An irregular arrival may be that of an undo.
+	isPending := func(p proof) bool {
+		return !p.IsFinished && (p.End.RunNumber != arrival.RunNumber || arrival.ScopeHash == irregularScope)
+	}
 	chain, detached := chainProofs(slices.DeleteFunc(slices.Clone(proofs), isPending))
 	// An unfinished complete export may already have removed the entries that it does not select.
 	newest, _ := chainProofs(proofs)

@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
@@ -36,11 +37,25 @@ func (b *batch) markIncompleteLists(ctx context.Context) error {
 // writeMark sets or clears the mark of owner on the list with key. It also marks a value that is no Bundle,
 // because whoever replaces that value cannot supply the resources that the list has missed.
 func (r *importRun) writeMark(ctx context.Context, key, owner string, isIncomplete bool) error {
-	return r.updateProvenance(ctx, key, func(current records.Record) (envelope.Plaintext, bool) {
+	var lookupErr error
+	err := r.updateProvenance(ctx, key, func(current records.Record) (envelope.Plaintext, bool) {
 		record := bulk.GetPlaintext(current)
+		if isIncomplete && current.Version.IsZero() && !chart.IsPatientKey(key) {
+			var isMissing bool
+			if isMissing, lookupErr = r.isListNamed(ctx, key); isMissing || lookupErr != nil {
+				return merge.MarkMissingList(owner), lookupErr == nil
+			}
+		}
 		needsWrite := provenance.Decode(record).IsIncomplete(owner) != isIncomplete
 		return merge.MarkIncomplete(owner, isIncomplete, current.Version, record), needsWrite
 	})
+	return cmp.Or(err, lookupErr)
+}
+
+// isListNamed reports whether the Patient of its chart names the list with key as an imported one.
+func (r *importRun) isListNamed(ctx context.Context, key string) (bool, error) {
+	patient, err := r.ReadIfDecryptable(ctx, chart.FormatPatientKey(chart.ParsePatientID(key)))
+	return chart.HasListType(envelope.FindListTypes(patient.Provenance), path.Base(key)), err
 }
 
 // updateProvenance stores the result of change in the record with key, if that needsWrite and its chart is not erased.
@@ -168,7 +183,9 @@ func (s *bindingStage) storeMarkedKeys(
 		for patient, binding := range bindings {
 			if keys := listKeys(patient, binding); !slices.Equal(keys, binding.MarkedKeys) {
 				binding.MarkedKeys = keys
-				bindings[patient] = binding
+				if bindings[patient] = binding; binding.IsEmpty() {
+					delete(bindings, patient)
+				}
 				result = nil
 			}
 		}

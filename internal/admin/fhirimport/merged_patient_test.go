@@ -97,11 +97,14 @@ func TestMergedPatientsWithoutAllergiesHaveNoEmptyList(t *testing.T) {
 	c.checkMark(formatKey(1), true)
 }
 
-func TestLinkToAPatientWithoutAChartCreatesNone(t *testing.T) {
+func TestLinkToAPatientWithoutAChartCreatesNoPatient(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatLinkedPatient(0, "replaces", 1), formatAllergy("a", 0, "latex")), patientMerged)
 	c.checkMark(formatKey(0), true)
-	c.checkMark(formatKey(1), false)
+	c.checkMark(formatKey(1), true)
+	if _, exists := c.Memory.Records[formatListKey(1, patientType)]; exists {
+		t.Error("the linked chart has a Patient record, expected none")
+	}
 }
 
 // s2chart-3

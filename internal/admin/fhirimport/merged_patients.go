@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
@@ -78,9 +79,23 @@ func (r *importRun) visitMergedCharts(
 		chartIDs = append(chartIDs, listCharts(shard.Bindings[patient].State)...)
 		return err
 	}
+	if conflict.ListLinks() == nil {
+		return nil
+	}
+	linking := fhir.HashPatientID(fhir.Reference{Name: fhir.Name(conflict.Resource)}.GetID())
+	claimedChartID := chart.ParsePatientID(conflict.Key)
+	members, err := r.readMembers(ctx, claimedChartID)
+	if err = cmp.Or(err, addBoundCharts(linking, identity.State.ListHeldCharts)); err != nil {
+		return err
+	}
+	linkingID := identity.MemberID{Source: r.source.Name, Patient: linking}
+	// A chart that has never admitted linking may be another person's.
+	if slices.ContainsFunc(members, func(member identity.Member) bool { return member.MemberID == linkingID }) {
+		chartIDs = append(chartIDs, claimedChartID)
+	}
 	baseURL := cmp.Or(r.plan.Options.BaseURL, r.plan.Export.BaseURL, r.previousBaseURL)
 	for _, reference := range conflict.ListLinks() {
-		chartIDs = append(chartIDs, chart.ParsePatientID(conflict.Key), fhir.ParseChartReference(reference, baseURL))
+		chartIDs = append(chartIDs, fhir.ParseChartReference(reference, baseURL))
 		if sourceID := fhir.ParseUnmappedPatient(reference, r.source.Name); sourceID != "" {
 			if err := addBoundCharts(fhir.HashPatientID(sourceID), identity.State.ListCharts); err != nil {
 				return err
@@ -88,8 +103,8 @@ func (r *importRun) visitMergedCharts(
 		}
 	}
 	for _, chartID := range mergeKeys(chartIDs, nil) { // A link names the chart that its patient had then.
-		charts, _, err := bulk.ReadState[chartShard](ctx, r.store, formatChartShardKey(plan.GetShard(chartID)))
-		for _, member := range charts.Charts[chartID].Members {
+		members, err := r.readMembers(ctx, chartID)
+		for _, member := range members {
 			if err == nil && member.IsFormer && member.Source == r.source.Name {
 				err = addBoundCharts(member.Patient, identity.State.ListHeldCharts)
 			}
@@ -98,7 +113,6 @@ func (r *importRun) visitMergedCharts(
 			return err
 		}
 	}
-	linking := fhir.HashPatientID(fhir.Reference{Name: fhir.Name(conflict.Resource)}.GetID())
 	for _, chartID := range mergeKeys(chartIDs, nil) {
 		if chartID == "" || r.erasures.HasChartKey(chart.FormatPatientKey(chartID)) {
 			continue
@@ -110,13 +124,18 @@ func (r *importRun) visitMergedCharts(
 	return nil
 }
 
-// markSplitChart marks every list of the chart with chartID, if that exists.
+func (r *importRun) readMembers(ctx context.Context, chartID string) ([]identity.Member, error) {
+	charts, _, err := bulk.ReadState[chartShard](ctx, r.store, formatChartShardKey(plan.GetShard(chartID)))
+	return charts.Charts[chartID].Members, err
+}
+
+// markSplitChart marks every list of the chart with chartID, also if that has no Patient, which any writer may yet add.
 func (s *bindingStage) markSplitChart(ctx context.Context, chartID string, linking fhir.SourcePatient) error {
 	if _, isMarked := s.split.markedCharts.Load(chartID); isMarked {
 		return nil
 	}
-	owner, exists, err := s.findMarkOwner(ctx, chartID, linking)
-	if err != nil || !exists {
+	owner, err := s.findMarkOwner(ctx, chartID, linking)
+	if err != nil {
 		return err
 	}
 	keys := listSplitKeys(chartID)
@@ -152,20 +171,13 @@ func (s *bindingStage) trackKeys(ctx context.Context, owner fhir.SourcePatient, 
 }
 
 // findMarkOwner returns the patient whose binding tracks the marks of the chart with chartID: one that the source has
-// bound to it, or else linking. exists is false if the chart has never had a patient.
-func (s *bindingStage) findMarkOwner(
-	ctx context.Context, chartID string, linking fhir.SourcePatient,
-) (owner fhir.SourcePatient, exists bool, err error) {
-	charts, _, err := bulk.ReadState[chartShard](ctx, s.store, formatChartShardKey(plan.GetShard(chartID)))
-	if err != nil {
-		return 0, false, err
-	}
-	members := charts.Charts[chartID].Members
+// bound to it, or else linking.
+func (s *bindingStage) findMarkOwner(ctx context.Context, chartID string, linking fhir.SourcePatient) (fhir.SourcePatient, error) {
+	members, err := s.readMembers(ctx, chartID)
 	for _, member := range members {
 		if !member.IsFormer && member.Source == s.source.Name {
-			return member.Patient, true, nil
+			return member.Patient, nil
 		}
 	}
-	patient, err := s.ReadIfDecryptable(ctx, chart.FormatPatientKey(chartID))
-	return linking, len(members) > 0 || !patient.Version.IsZero(), err
+	return linking, err
 }

@@ -76,6 +76,7 @@ func (c *Cluster) Undo(
 		return r.result, err
 	}
 	r.source.Arrival = r.state.getArrival(0)
+	r.source.ReturnArrival = r.state.getReturnArrival(min(number, r.state.findFirstRevertedRun()))
 	r.bindings = r.newBindingStage(identity.Coverage{})
 	defer r.bindings.close()
 	defer r.listTypes.close()

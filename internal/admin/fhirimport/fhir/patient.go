@@ -109,6 +109,18 @@ func ListMergedPatients(patient []byte) (references []string) {
 	return references
 }
 
+// hasUnresolvedSurvivor reports whether the Patient with members is replaced by one that no literal reference names.
+func hasUnresolvedSurvivor(members rawjson.Object) bool {
+	for _, element := range rawjson.SplitArray(members.GetValue("link")) {
+		link := rawjson.SplitObject(element)
+		other := rawjson.SplitObject(link.GetValue("other")).GetString("reference")
+		if link.GetString("type") == "replaced-by" && !ParseReference(other).isPatient() {
+			return true
+		}
+	}
+	return false
+}
+
 // ReportsDeath reports whether the Patient with members says that the patient has died.
 func ReportsDeath(members rawjson.Object) bool {
 	hasDate := members.GetString("deceasedDateTime") != "" || members.FindMember("_deceasedDateTime") >= 0

@@ -199,6 +199,10 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 	if resource.Keys, resource.Patients, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
 		return Resource{}, err
 	}
+	if resourceType == patientType && hasUnresolvedSurvivor(members) {
+		return Resource{}, errors.New("a replaced-by link has no literal reference to a Patient, so the surviving " +
+			"patient's chart is unknown; add link.other.reference")
+	}
 	if resourceType == patientType && options.PatientMap != nil && options.BaseURL == "" {
 		if err := checkRelativeLinks(line); err != nil {
 			return Resource{}, err

@@ -27,13 +27,17 @@ func (m *merger) recordArrival(previousBases map[fhir.Name]fhir.Digest) {
 	if !chart.IsPatientKey(m.Key) {
 		return
 	}
-	isNew := m.provenance.GetMark(m.Name) == 0
 	// While the source has withheld a Patient, its exports have lacked that patient's resources.
-	isNew = isNew || (!m.IsUndo && m.Ledger.KeepsRemovedPatient() && m.result.Ledger.StatesPatient())
+	isAdded := m.Ledger.KeepsRemovedPatient() && m.result.Ledger.StatesPatient()
 	for name, base := range m.bases {
-		// An undo only returns a patient whose Arrival is still in the record.
-		isNew = isNew || (!m.IsUndo && previousBases[name].IsZero() && !base.IsZero())
+		isAdded = isAdded || (previousBases[name].IsZero() && !base.IsZero())
 	}
+	if isAdded && m.ReturnArrival.RunNumber != 0 {
+		m.provenance.SetArrival(m.Name, m.ReturnArrival)
+		return
+	}
+	// An undo only returns a patient whose Arrival is still in the record.
+	isNew := m.provenance.GetMark(m.Name) == 0 || (isAdded && !m.IsUndo)
 	arrival := m.Arrival
 	if !isNew && arrival.Time != 0 { // An older export does not show that the patient is still a member.
 		arrival.Time = max(arrival.Time, m.provenance.GetArrival(m.Name).Time)

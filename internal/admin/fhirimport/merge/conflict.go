@@ -167,10 +167,10 @@ func (m *merger) findAcceptance(conflict Conflict) (runNumber int64, isAccepted 
 	}
 	for _, step := range m.UndoSteps {
 		if runNumber, isAccepted = step.EndedAcceptances[conflict]; isAccepted {
-			break
+			return runNumber, true
 		}
 	}
-	return runNumber, isAccepted
+	return m.findWiderAcceptance(conflict)
 }
 
 // recordEndedAcceptances logs the accepted conflicts that no longer apply, because an undo can bring them back.

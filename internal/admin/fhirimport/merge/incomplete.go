@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
@@ -98,6 +99,15 @@ func MarkIncomplete(owner string, isIncomplete bool, version wire.Version, recor
 	m.provenance.SetIncomplete(owner, isIncomplete)
 	m.provenance.BackupTime = 0 // as in prepareWrite; otherwise a newer backup would replace the mark
 	return m.provenance.AttachToSuccessor(record, version)
+}
+
+// MarkMissingList is MarkIncomplete for a list without a record that its Patient names. The empty Bundle stays an
+// error after the mark of owner is cleared.
+func MarkMissingList(owner string) envelope.Plaintext {
+	record := MarkIncomplete(owner, true, wire.Version{}, envelope.Plaintext{})
+	marks := provenance.Decode(record)
+	marks.SetMissingEntries(true)
+	return marks.AttachToSuccessor(record, wire.Version{})
 }
 
 // newEmptyList returns the value that holds the mark of an absent list. A tombstone would make a patch answer "not found".

@@ -67,6 +67,8 @@ type Source struct {
 	// Arrival is that of each Patient which the run adds to a chart.
 	Arrival      provenance.Arrival
 	SelectsGroup bool // the export is a regular one of a Group
+	// ReturnArrival is that of each Patient which an undo returns, or zero if the record's own is still valid.
+	ReturnArrival provenance.Arrival
 	// ListWithheldVersions is Ledger.ListWithheldVersions of a Medication's own record. It may be nil.
 	ListWithheldVersions func(fhir.Name) []Statement
 }

@@ -53,6 +53,28 @@ func (m *merger) checkMergedPatients() {
 	}
 }
 
+// findWiderAcceptance is findAcceptance for a merge of the same Patient that has every link of conflict.
+// An open conflict accumulates links, of which later exports state only the remaining ones.
+func (m *merger) findWiderAcceptance(conflict Conflict) (runNumber int64, isAccepted bool) {
+	links := conflict.ListLinks()
+	if links == nil {
+		return 0, false
+	}
+	acceptances := []map[Conflict]int64{m.Ledger.AcceptingRuns}
+	for _, step := range m.UndoSteps {
+		acceptances = append(acceptances, step.EndedAcceptances)
+	}
+	for _, acceptingRuns := range acceptances {
+		for accepted, number := range acceptingRuns {
+			isNew := func(link string) bool { return !slices.Contains(accepted.ListLinks(), link) }
+			if accepted.Resource == conflict.Resource && !m.isUndone(number) && !slices.ContainsFunc(links, isNew) {
+				runNumber, isAccepted = max(runNumber, number), true
+			}
+		}
+	}
+	return runNumber, isAccepted
+}
+
 // listLastingConflicts returns the conflicts whose links still count: the open ones, and the accepted ones of a
 // Patient that has no new version. An acceptance ends with its link, so that a second merge is a new conflict.
 func (m *merger) listLastingConflicts() []Conflict {
