@@ -200,16 +200,17 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 		if err := s.checkRequestPath(current.patient); err != nil {
 			return err
 		}
+		if len(current.stored.Gaps)+len(current.stored.MarkedKeys) > 0 {
+			s.addShard(&s.gapShards, plan.GetPatientShard(current.patient))
+		}
 		if s.isErasedCase(current) {
 			if current.stored.ClaimedChartID != "" { // its claim of another chart ends
-				if err := s.addVerdict(verdict{Patient: current.patient, Base: &identity.Binding{}}); err != nil {
+				base := identity.Binding{MarkedKeys: current.stored.MarkedKeys}
+				if err := s.addVerdict(verdict{Patient: current.patient, Base: &base}); err != nil {
 					return err
 				}
 			}
 			continue
-		}
-		if len(current.stored.Gaps)+len(current.stored.MarkedKeys) > 0 {
-			s.addShard(&s.gapShards, plan.GetPatientShard(current.patient))
 		}
 		base, isUnbound := s.computeBase(current), s.takeUnbindRequest(current)
 		s.addGroupClaim(current, base)

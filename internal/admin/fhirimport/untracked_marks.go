@@ -90,8 +90,8 @@ func (s *bindingStage) trackResolvedMerges(ctx context.Context, ledgers map[stri
 
 // trackSplitChart tracks the marks of linking in the chart with chartID, unless the source has bound another patient to it.
 func (s *bindingStage) trackSplitChart(ctx context.Context, chartID string, linking fhir.SourcePatient) error {
-	owner, exists, err := s.findMarkOwner(ctx, chartID, linking)
-	if err != nil || !exists || owner != linking {
+	owner, err := s.findMarkOwner(ctx, chartID, linking)
+	if err != nil || owner != linking {
 		return err
 	}
 	return s.trackKeys(ctx, owner, listSplitKeys(chartID))
