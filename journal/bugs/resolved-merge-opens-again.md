@@ -1,7 +1,7 @@
-# A resolved merge opens again
+# A resolved merge opened again
 
-- **ID:** s3chart-13. **Status:** open. **Found by:** a model-run tester of import and the FHIR API.
-- **Symptom:** A source corrected a link, and the operator resolved the conflict. The next export with that unchanged `Patient` opened it again, so both charts got 409. A fuzzer met this in 2 of 12 rounds. Release 0.6.0 does not have this bug.
-- **Cause:** The open conflict accumulates both links. The next statement has only one, so its `Digests` differ from the accepted ones.
-- **Rule that would fix it:** An acceptance covers every subset of its links.
-- **Test:** `TestResolvedMergeWithACorrectedLinkStaysResolved`, which is expected to fail.
+- **ID:** s3chart-13. **Promise:** I11. **Status:** fixed. **Found by:** a model-run tester of import and the FHIR API.
+- **Symptom:** A source corrected a link, and the operator resolved the conflict. The same export then opened it again, and both charts were unreadable.
+- **Cause:** An open conflict accumulates links, so the accepted one differed from that of the remaining link. No release had this bug.
+- **Fix:** An acceptance covers each subset of its links, and shrinks to it. A withdrawn link that returns is therefore a new conflict.
+- **Test:** `TestResolvedMergeWithACorrectedLinkStaysResolved`, `TestResolutionCoversTheRemainingLinksOfAPatient`.

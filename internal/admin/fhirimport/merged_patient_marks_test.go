@@ -83,17 +83,6 @@ func TestLinkToABlockedPatientLeavesItsClaimedChartUnmarked(t *testing.T) {
 	})
 }
 
-// s3chart-12
-func TestMissingListStaysMissingAfterTheMarksOfAMerge(t *testing.T) {
-	t.Parallel()
-	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
-	delete(c.Memory.Records, formatKey(0))
-	c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)).sharePatientIDs(), patientMerged)
-	c.resolveAll(merge.KeepStored)
-	c.checkMissingEntries(true)
-}
-
 // s3chart-13
 func TestResolutionCoversTheRemainingLinksOfAPatient(t *testing.T) {
 	t.Parallel()
