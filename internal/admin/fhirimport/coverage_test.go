@@ -2,7 +2,6 @@ package fhirimport
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -135,10 +134,20 @@ func TestExportOfAnotherSelectionClosesNoGap(t *testing.T) {
 	complete.AllowsGap = true
 	c.checkConflicts(complete)
 	increment := c.newManifestImport(getDay(5), "_since=2026-01-04T00:00:00Z"+filter)
-	if _, _, err := c.runImport(t.Context(), increment); err == nil || strings.Contains(err.Error(), "Group or _typeFilter") {
-		t.Errorf("the error is %v, expected only that of a filtered increment", err)
-	}
+	c.checkRefusal(increment, "has left the filter") // That check follows the one of the selection.
 	c.CheckLists("egg")
+}
+
+func TestCompleteExportChangesTheSelectionOfLaterIncrements(t *testing.T) {
+	c := newMemoryCluster(t)
+	patient := formatPatient(0, "A", 1940)
+	c.checkConflicts(c.newRequestImport(1, "$export?_format=json", patient, formatAllergy("a", 0, "egg")))
+	complete := c.newRequestImport(2, "Group/1/$export?_format=json", patient, formatAllergy("a", 0, "egg"))
+	c.checkRefusal(complete, "Group or _typeFilter")
+	complete.AllowsGap = true
+	c.checkConflicts(complete)
+	c.checkConflicts(c.newRequestImport(3, "Group/1/$export?_since=2026-01-02T00:00:00Z", formatAllergy("b", 0, "soy")))
+	c.CheckLists("egg soy")
 }
 
 // 0.6 restore-11

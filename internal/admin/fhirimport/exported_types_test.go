@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 )
@@ -306,10 +307,9 @@ func TestMemberWhoJoinsInACompleteExportOfPatientsHasNoEmptyList(t *testing.T) {
 	c := newMemoryCluster(t)
 	first, second := addLastUpdated(formatPatient(1, "B", 1950), 1), addLastUpdated(formatPatient(0, "A", 1940), 1)
 	c.checkConflicts(c.newRequestImport(2, "Group/1/$export?_type=Patient,AllergyIntolerance", first, formatAllergy("a", 1, "soy")))
-	_, conflicts, err := c.runImport(t.Context(), c.newRequestImport(3, "Group/1/$export?_type=Patient", first, second))
-	if err == nil && len(conflicts) == 0 {
-		c.checkExported(false)
-	}
+	c.checkConflicts(c.newRequestImport(3, "Group/1/$export?_type=Patient", first, second), merge.ReasonOutOfDate)
+	c.checkMark(formatKey(0), true)
+	c.checkExported(false)
 }
 
 // s2import-7
@@ -318,9 +318,8 @@ func TestGapOfATypeWithoutAFileLeavesNoAnswer(t *testing.T) {
 	c.checkConflicts(c.newRequestImport(1, "$export?_format=json", formatPatient(1, "B", 1950)))
 	c.checkConflicts(c.newRequestImport(2, "$export?_since=2026-01-01T00:00:00Z",
 		formatPatient(0, "A", 1940), formatUnsupportedWarning("AllergyIntolerance was left out")))
-	if _, _, err := c.runImport(t.Context(), c.newRequestImport(3, "$export?_since=2026-01-02T00:00:00Z", formatPatient(2, "C", 1960))); err == nil {
-		c.checkExported(false)
-	}
+	c.checkConflicts(c.newRequestImport(3, "$export?_since=2026-01-02T00:00:00Z", formatPatient(2, "C", 1960)))
+	c.checkExported(false)
 }
 
 // s2import-8

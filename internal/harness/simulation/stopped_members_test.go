@@ -108,7 +108,11 @@ func (s revokedGroupScript) replaceAndRecover() {
 	}
 	reported, err := s.runRecover(options)
 	s.require(err == nil, "recover returned %v", err)
-	if len(reported.WitnessIDs) > 0 { // Members have promised a write that was still running.
+	if len(reported.WitnessIDs) > 0 {
+		// The checker takes the choice for a blind write, which would hide a needless dispute or a stale candidate.
+		hasUnfinishedWrite := slices.ContainsFunc(s.record.history, func(a *access) bool { return a.kind == kindWrite && a.endedAt == 0 })
+		s.require(hasUnfinishedWrite, "recover names the witnesses %v, although every write has ended", reported.WitnessIDs)
+		s.require(!reported.Version.ETag().Less(s.record.floor.ETag()), "recover offers %v, expected at least %v", reported.Version, s.record.floor)
 		s.requireSuccess(s.startSettle(func(recovery.Dispute) []byte { return reported.Value }, s.record.id))
 	}
 	err = s.runApply(s.options)
