@@ -533,7 +533,7 @@ No existing scenario file changed. A verdict rests on reading unless it names a 
 
 ## Restorations of listed-43 to listed-48
 
-A further model-run reader, which wrote none of the tests concerned, tried the strict form of each test that the sections above leave weaker. These rows replace those verdicts. Nobody else has read these restorations.
+A further model-run reader, which wrote none of the tests concerned, tried the strict form of each test that the sections above leave weaker. These rows replace those verdicts. [Another reader](#earlier-changes-that-nobody-had-read) has confirmed the restorations.
 
 ### Strict again
 
@@ -566,9 +566,10 @@ A further model-run reader, which wrote none of the tests concerned, tried the s
 | Test | What is missing |
 |---|---|
 | `killAfterWrites` (listed-47) | CI kills an import with one worker. With several, a failure would depend on the scheduler. `-killed-workers 16` gives the former test, and its eleven tests passed ten runs each with it. |
-| Import's fuzzer (listed-47) | It is a tester's script outside the repository, and still exempts blocked charts. Only the operator's model requires that they stay unchanged. |
-| slow-link-2 (listed-48) | Its original limit is an expected failure, because the bug is open. |
+| Import's fuzzer (listed-47) | It is a tester's script outside the repository, and still exempts blocked charts. CI has that check: at each export, `TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts` requires the same entries in a blocked patient's bound and claimed charts. It does not compare their marks. |
 | `fault-onset` and `overload-queue` (listed-43) | They are no weaker, but [miss their limits in some runs](bugs/overload-scenarios-miss-their-limits.md). |
+
+slow-link-2 (listed-48) has left this table. The bug is fixed, and its test passes at the original limit of 9 s.
 
 ### The previous reader's restorations (49ee7627, abb6e3c3)
 
@@ -619,13 +620,63 @@ The same reader read the removed and changed lines of the tests, the harness and
 
 ### After that range
 
-The author of the first change read the other two, but nobody has read the first.
+The author of the first change read the other two, and a later reader the first.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestTypeThatTheServerMayNotSupportKeepsItsEntriesAndItsPeriod` | Its first case requires a refusal, and then goes on with `--allow-gap`. | Not reviewed. No assertion was removed. |
+| `TestTypeThatTheServerMayNotSupportKeepsItsEntriesAndItsPeriod` | Its first case requires a refusal, and then goes on with `--allow-gap`. | Stricter (4a0a5496). The refusal is the fix of s2import-6. The entries and the period are checked as before. |
 | The expected failure of s2import-1 | Its successor requires a mark until `--take-source`, and then the entry, instead of the entry at once. | Accepted. The list is never served without the entry. |
 | The expected failure of s2import-11 | Its successor has the same steps, and two more cases. | Stricter |
+
+## Changes since 5085f192
+
+A further model-run reader, which wrote none of these changes, read every changed or deleted test and helper, the harness and `.ci/run`. No scenario file changed.
+A verdict rests on reading unless it names a run. Nobody else has read this reader's own restorations, which only add checks.
+
+### The simulator, the protocol and CI
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `checkHistory` (checker-3) | If a history has no linearization, a second search adds the unfinished conditional writes that have an effective descendant. | **It accepts more histories, and rightly.** Such a write may take effect at any time after its call, and the same specification checks its condition. It had no case that must fail. `TestUnfinishedConditionalWriteExplainsNoOtherConflict` now has six. The search adds all such writes or none, which can only give a false violation. |
+| `replaceAndRecover` | After three seeds had failed, it runs `settle` if `recover` names witnesses of a write. | **Too wide. Narrowed.** It believed the product, and the checker takes the choice for a blind write, which would hide a stale candidate. A write must now be unfinished, and the candidate must not be below the record's floor. 120 seeds pass. **The record is still unavailable until that `settle`**, which is a cost of the fix of regressions-2. |
+| `copyAheadAndLoseAWrite` | The lagging servers also miss the Query. | Accepted. Its four tests need a dropped version, and it still requires that verdict. `TestRecoveryLeavesARecordWithAPromisedPlainWriteUndecided` has a Query that arrives. |
+| `TestReleasedFileShowsSnapshotsOfReplacedDisksBesideSilentMembers` | All ten servers crash first, and it has more cases. | Stricter. Its former script passed in one run too. |
+| `TestMembershipChangeLetsNoClockExpireARequest` | The request must expire 16 minutes after the next write, instead of after its stamp. | **Weaker on late expiry, and left.** Runs of another epoch prove no time. The lower bound, which is the promise, is the same and has one more case. |
+| `TestFullTableRefusesOnlyRequestsWithoutAnAnchor`, `addReleasedEntries`, `alignAfterRestart` | A stamp, the encoded times, and one more second | As strict |
+| `TestStaleVersionMatchesNothingInANewCluster` | An HTTP write with the old cluster's ETag must get 504 instead of 412. | Accepted. It may be the copy of a write that took effect, and a 412 would deny that (s3write-2). The status is exact, the value must be unchanged, and calls without an ID must still conflict. |
+| The two tests of the server's memory (s2core-6, unbounded-memory) | Real connections and a spool | Stricter, with the same counts and limits |
+| `TestHostWithASmallListDownloadsALargeOneOverASlowLink` | The second poll must succeed, instead of the first. | Accepted. It was an expected failure, and its demand would have let a liar hold every poll. |
+| `TestRestartRepeatsNoWindowThatFoundNothingToPurge`; `TestInterruptedAppendToTheManifestLosesOnlyThatFlush` | A day passes first; the length file is that of a crash before the sync. | Accepted. The former expectations were s2access-4 and s2access-2, and new tests require the opposite for the former inputs. |
+| The order of two files' new keys (s2ops-13); a resumed change (resumed-removal) | They expect a refusal until the administrator chooses. | Stricter. Both also check the choice. |
+| The slow refill; the mutation `recover-drops-an-unvouched-version` | A further limit of 90 s; the new source text | Stricter; as strict |
+| The other expected failures | They are ordinary tests, or cover what remains. | Stricter, with the same limits |
+| `.ci/run` | The race detector skips the two models of faults and exports, and two long tests of erasure. | **Weaker, and left**, because each takes minutes there. They still run without it. |
+
+### Import, restore and the gateway
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| The tests of s2import-2 and s2import-7 | They became ordinary tests, and kept their check under a condition. | **The first asserted nothing**, because the fix reports a conflict. **Restored:** it requires that conflict, the mark and no empty answer. The second has lost its condition too. |
+| `TestExportOfAnotherSelectionClosesNoGap` | Its last increment could fail with any other error. | **Weaker. Restored.** The refusal is exact, and `TestCompleteExportChangesTheSelectionOfLaterIncrements` again requires that an increment of the new selection is accepted. |
+| `TestNoSequenceOfFaultsGivesAWrongChart` | Seeds from 7200000 on have a thief. A chart whose person it has forged is no longer checked once another command, or a revert beside an earlier thief, has made it wrong. | **An exception, and accepted.** The lower seeds keep their draws and checks. It applied 3 times in 20 seeds, and lasts for the rest of a seed. `checkRevertedValue` still compares every reverted value. |
+| The operator's model: `followsUnorderedMedication` | It allows `both-changed` for a prescription whose Medication is of unknown order. | An exception, and accepted. It needs that Medication's conflict in the same run, and the charts are still compared. **The model does not require the pin**, and the chart then counts as reviewed. |
+| `answerModel.readsAsEmpty` | It calls the product's `CheckList`. | Accepted. That is the reader under test, and the model still supplies the truth. |
+| The erasure's model | It dates its blind writes, as a client does. | Accepted. No assertion or seed changed. |
+| The tests of a merge's marks | Only a resolution ends them, and they cover both charts. One test was deleted, and two lost `checkExported(true)`. | Accepted. The former expectations were the bugs. `TestEveryStatedLinkMarksBothChartsUntilItIsResolved` requires the opposite, and the end by a resolution. |
+| `TestSurvivorOfAnOpenPatientMergeHasNoEmptyList` | It does not kill between the marks of types that clients cannot write. | **Slightly narrower, and left.** It checks only the allergies and the Patients, and each of their writes is still a point of a kill. |
+| The expected failures of s2chart-4 and user-16 | Two have one successor, and the one about `ImportedAt` went with that field. | As strict |
+| `TestNoRouteExceedsAScope` | A FHIR read may ask whether the chart of an allowed key has a Patient. | Accepted. The manual says so, and any other key still fails the test. |
+| `TestConditionalCreate`; the case "later rewrite" of `revert`; `TestListingOfAnErasedChartIsIncomplete` | No mark before the matches; a base; a more exact store | As strict. The marked list has its own test. |
+
+### Earlier changes that nobody had read
+
+| Change | Verdict |
+|---|---|
+| The restorations of the upgrade, the batch and the erasures (44c252e3) | Confirmed. `applyBatch` is the former loop. A program of 0.4.0 must fail in every run, but need name the older release in only one. |
+| The simulator's narrowed allowances (daaaf755) | Confirmed. `mayLackEntry` and `isSharedID` excuse a subset of what their predecessors did, and the rest adds checks. |
+| The models' narrowed allowances (08644adb) | Confirmed. `restoreOverlappingBackup` takes the product's evidence of a change of person, but a missed one would fail the comparison of the charts. |
+| The test of s2import-6 (4a0a5496), and the successors in fee106b8 | Confirmed, with [the verdicts above](#after-that-range) |
+| `runBeforeWrite` (5085f192) | As strict. The step still runs once, and now also if two workers reach the key together. The hook stays installed, and only passes later writes on. |
 
 ## What the simulator still allows
 
@@ -635,6 +686,7 @@ No seed ends in an excused stall, and `settle` and `recover` get nothing from th
   A server counts as faulty for the whole run, even after it was refilled. In 8,000 seeds, `recover` ran 84 times.
 - At `recover`, a write that no correct server holds is forgotten. The rest of its record's history is checked.
   It may restore an earlier attempt of an unfinished blind write, if no other attempt of that write takes effect.
+- An unfinished write whose entry may have been evicted may take effect if a version that took effect descends from it.
 - A change is given up if a new server lies and refuses the map. At n=5 and 7, which `init` refuses, the liars stop before a change must finish.
 - When the faults end, full disks get space, and the agents get the latest map, as in 0.1.0. Recovery from a full disk has only the replica's tests.
 - The seeds draw all nine sizes from 4b+1 to 4b+3. A third have n=5 or 7, and half have no conditional write.
