@@ -33,6 +33,8 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | 7bf8c2a5 | None | Stopped after its step `go test` had passed, to fix that race |
 | 5085f192 | None | Passed in 25 minutes |
 | 5085f192 | None, on the CI's own machine | Passed in 23 minutes |
+| ac7424c7 | 100 to 180 | Passed in 37 minutes |
+| 24f18eb8 | 60 to 340 | **Failed** in three tests of test/e2e |
 
 In the first failure one of nine servers kept the version pending. The test had switched anti-entropy off, and required the sweep of lost Commits to reach every member, although its read skips a slow one.
 With one server paused during the sweep, that server lacked the Commit in 12 of 12 runs, and an agent with anti-entropy then gave it the Commit in all 12. The test now checks both steps.
@@ -41,5 +43,8 @@ In the second, the servers' logs show the forked epoch arriving out of the test'
 The test now stops the agents while it sends the two maps.
 
 The third was one data race in a test's hook: `runBeforeWrite` cleared `InterceptWrite` while other workers read it. The hook now sets an atomic flag.
+
+The fourth had timeouts in `TestGatewayMemoryIsBounded` and two tests of repeated requests, with "no reply" from all nine servers, while a scenario and eight other jobs took the load average to 340.
+The three tests then ran alternately with 5085f192, three times each at a load average of about 50. All passed, and each took less time with the newer code. CPU starvation is inferred from that.
 
 CI has no `promtool`. With Debian's, version 2.42, `alerts_test.yml` passed at d8e55802.

@@ -57,7 +57,6 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 		// A tombstone keeps its record's counter, so a blind write that had reached too few servers has a higher version.
 		isBlindWrite := current.Exists() && age.Sequence == 0 && age != tombstone.Version
 		isUnprovenChoice := isBlindWrite && age != current.Version
-		isFailedWrite := isUnprovenChoice && isDatedEarlier && !mayBeNew
 		switch {
 		case current.Version == log.Tombstones[key]:
 			log.TombstoneEpochs[key] = e.getEpoch()
@@ -67,7 +66,7 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 				log.Tombstones[key] = current.Version
 			}
 			log.TombstoneEpochs[key] = e.getEpoch()
-		case !precedesTombstone(age, tombstone.Version) && !isFailedWrite:
+		case !precedesTombstone(age, tombstone.Version):
 			// Liars can add their votes to a failed write, which a recovery then publishes without settle.
 			if isUnprovenChoice || (isBlindWrite && isDatedEarlier && e.wasRecovered()) {
 				kept.blindWrites = append(kept.blindWrites, key)

@@ -54,15 +54,13 @@ func TestRestoreIntoANewClusterFinishesWithoutAnArchive(t *testing.T) {
 }
 
 func TestRestoreKeepsOrNamesAChosenWriteOfASlowClient(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3move-5", `the note is "", expected "new"`, func(t *testing.T) {
-		c := newNoteCluster(t, "own")
-		c.editChartNote("erased")
-		saved := c.exportNotes()
-		c.eraseChart()
-		c.loseDisks()
-		c.chooseSurvivor(newBlindNote("new", time.Now().Add(-time.Hour)))
-		if err := c.restoreNotes(saved, ""); err == nil || !strings.Contains(err.Error(), chartNoteKey) {
-			c.checkChartNote("new")
-		}
-	})
+	c := newNoteCluster(t, "own")
+	c.editChartNote("erased")
+	saved := c.exportNotes()
+	c.eraseChart()
+	c.loseDisks()
+	c.chooseSurvivor(newBlindNote("new", time.Now().Add(-time.Hour)))
+	if err := c.restoreNotes(saved, ""); err == nil || !strings.Contains(err.Error(), chartNoteKey) {
+		c.checkChartNote("new")
+	}
 }
