@@ -630,7 +630,7 @@ The author of the first change read the other two, and a later reader the first.
 
 ## Changes since 5085f192
 
-A further model-run reader, which wrote none of these changes, read every changed or deleted test and helper, the harness and `.ci/run`. No scenario file changed.
+A further model-run reader, which wrote none of these changes, read every changed or deleted test and helper, also those that were added in this range, the harness and `.ci/run`. No scenario file changed.
 A verdict rests on reading unless it names a run. Nobody else has read this reader's own restorations, which only add checks.
 
 ### The simulator, the protocol and CI
@@ -648,6 +648,7 @@ A verdict rests on reading unless it names a run. Nobody else has read this read
 | `TestHostWithASmallListDownloadsALargeOneOverASlowLink` | The second poll must succeed, instead of the first. | Accepted. It was an expected failure, and its demand would have let a liar hold every poll. |
 | `TestRestartRepeatsNoWindowThatFoundNothingToPurge`; `TestInterruptedAppendToTheManifestLosesOnlyThatFlush` | A day passes first; the length file is that of a crash before the sync. | Accepted. The former expectations were s2access-4 and s2access-2, and new tests require the opposite for the former inputs. |
 | The order of two files' new keys (s2ops-13); a resumed change (resumed-removal) | They expect a refusal until the administrator chooses. | Stricter. Both also check the choice. |
+| The two tests of the slow editor (7d686dff) | One and three seeds instead of four | **Narrower. Restored.** With four seeds each takes half a second. |
 | The slow refill; the mutation `recover-drops-an-unvouched-version` | A further limit of 90 s; the new source text | Stricter; as strict |
 | The other expected failures | They are ordinary tests, or cover what remains. | Stricter, with the same limits |
 | `.ci/run` | The race detector skips the two models of faults and exports, and two long tests of erasure. | **Weaker, and left**, because each takes minutes there. They still run without it. |
@@ -657,10 +658,11 @@ A verdict rests on reading unless it names a run. Nobody else has read this read
 | Test or model | Change | Verdict |
 |---|---|---|
 | The tests of s2import-2 and s2import-7 | They became ordinary tests, and kept their check under a condition. | **The first asserted nothing**, because the fix reports a conflict. **Restored:** it requires that conflict, the mark and no empty answer. The second has lost its condition too. |
+| The tests of s3chart-9 and s3chart-12 | The same, and an unconditional test of s3chart-12 was deleted as a duplicate. | **Weaker. Restored.** Both checks are unconditional. |
 | `TestExportOfAnotherSelectionClosesNoGap` | Its last increment could fail with any other error. | **Weaker. Restored.** The refusal is exact, and `TestCompleteExportChangesTheSelectionOfLaterIncrements` again requires that an increment of the new selection is accepted. |
 | `TestNoSequenceOfFaultsGivesAWrongChart` | Seeds from 7200000 on have a thief. A chart whose person it has forged is no longer checked once another command, or a revert beside an earlier thief, has made it wrong. | **An exception, and accepted.** The lower seeds keep their draws and checks. It applied 3 times in 20 seeds, and lasts for the rest of a seed. `checkRevertedValue` still compares every reverted value. |
 | The operator's model: `followsUnorderedMedication` | It allows `both-changed` for a prescription whose Medication is of unknown order. | An exception, and accepted. It needs that Medication's conflict in the same run, and the charts are still compared. **The model does not require the pin**, and the chart then counts as reviewed. |
-| `answerModel.readsAsEmpty` | It calls the product's `CheckList`. | Accepted. That is the reader under test, and the model still supplies the truth. |
+| `answerModel.readsAsEmpty` | It calls the product's `CheckList`. | Accepted. That is the reader under test, and the model still supplies the truth. Its new mode exempts a former member whose allergy was never imported, which is the expected failure of s3client-12. |
 | The erasure's model | It dates its blind writes, as a client does. | Accepted. No assertion or seed changed. |
 | The tests of a merge's marks | Only a resolution ends them, and they cover both charts. One test was deleted, and two lost `checkExported(true)`. | Accepted. The former expectations were the bugs. `TestEveryStatedLinkMarksBothChartsUntilItIsResolved` requires the opposite, and the end by a resolution. |
 | `TestSurvivorOfAnOpenPatientMergeHasNoEmptyList` | It does not kill between the marks of types that clients cannot write. | **Slightly narrower, and left.** It checks only the allergies and the Patients, and each of their writes is still a point of a kill. |

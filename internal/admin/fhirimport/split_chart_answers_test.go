@@ -72,9 +72,7 @@ func TestMergeDoesNotMakeAMissingListEmpty(t *testing.T) {
 	delete(c.Memory.Records, formatKey(0))
 	c.checkConflicts(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)).sharePatientIDs(), patientMerged)
 	c.resolveAll(merge.KeepStored)
-	if list := c.Memory.Records[formatKey(0)]; list.Exists() && !list.IsIncomplete() {
-		c.checkMissingEntries(true)
-	}
+	c.checkMissingEntries(true)
 }
 
 // s3chart-9
@@ -85,9 +83,9 @@ func TestUndoReturnsNoPatientWithoutItsOmittedAllergies(t *testing.T) {
 	c.checkConflicts(c.newRequestImport(1, request+"Patient,AllergyIntolerance", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex"), other, soy))
 	c.checkConflicts(c.newRequestImport(2, request+"Patient", other))
 	c.checkConflicts(c.newRequestImport(3, request+"AllergyIntolerance", soy))
-	if _, err := c.undoRun("north-2"); err == nil {
-		c.checkNoEmptyAnswer()
-	}
+	_, err := c.undoRun("north-2")
+	requireNoError(t, err)
+	c.checkNoEmptyAnswer()
 }
 
 // s3chart-14

@@ -9,9 +9,9 @@ import (
 )
 
 // checkEditBesideSteadyEditors gives one editor a link of megabitsPerSecond, and a value of 12,000 bytes.
-func checkEditBesideSteadyEditors(t *testing.T, seedCount uint64, megabitsPerSecond int) {
+func checkEditBesideSteadyEditors(t *testing.T, megabitsPerSecond int) {
 	const editInterval = 50 * time.Millisecond
-	runScriptsForSeeds(t, seedCount, slowLinkTopology, func(s *loadScript) {
+	runScripts(t, slowLinkTopology, func(s *loadScript) {
 		s.startLiars(byzantine.Silent)
 		s.limitLink(megabitsPerSecond, 100_000)
 		others := s.addClient()
@@ -33,9 +33,9 @@ func checkEditBesideSteadyEditors(t *testing.T, seedCount uint64, megabitsPerSec
 }
 
 func TestEditOnAFastLinkFinishesBesideSteadyEditors(t *testing.T) {
-	checkEditBesideSteadyEditors(t, 1, 100)
+	checkEditBesideSteadyEditors(t, 100)
 }
 
 func TestEditOnASlowLinkFinishesBesideSteadyEditors(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-editor", "the edit has not succeeded", func(t *testing.T) { checkEditBesideSteadyEditors(t, 3, 2) })
+	knownbug.ExpectFailure(t, "slow-editor", "the edit has not succeeded", func(t *testing.T) { checkEditBesideSteadyEditors(t, 2) })
 }
