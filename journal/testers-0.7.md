@@ -21,9 +21,17 @@ Each tester was a model that had written none of the code. Their scripts are not
 | s2access | Those of membership, keys and the archive | 3608b307 | 4 |
 | s2write | Those of directories, stamps and writers' turns | b8bbdde9 | 4 |
 | s2import | Those of s2client, s2ops and s2chart | Shortly before c8ba65f8 | 14 |
+| s3core | The core, with a check of 738,478 calls against the promises | 5085f192 | 3 |
+| s3client | Clients, the gateway and import | 5085f192 | 22 |
+| s3ops | The operator's tools | 5085f192 | 8 |
+| s3write | The fixes of request IDs, moves and unordered disks | ac7424c7 | 5 |
+| s3erase | Those of the archive, departures, membership and keys | 42ced6f6 | 5 |
+| s3chart | Those of empty lists, merges and identity | 6348bef5 and earlier | 14 |
+| s3move | Those of s3ops and s3core | 42ced6f6 | 6 |
+| s3spool | Those of the transport | 24f18eb8 | 2 |
 | s3write | Those of request IDs, moves and directories, and upgrades from cde44df9 under load | ac7424c7 | 5 |
 
-Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s2access-1 and of s2import, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
+Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s3write, s3move, s3erase-1 and -3, s3chart-3 to -5, -9 and -12 to -14, inactive-filter and uncommitted-catch-up, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
 
 ## The scripts of 0.6
 
@@ -54,11 +62,34 @@ At c8ba65f8, 148 of 163 scripts passed unchanged. regressions-2 and user-16 now 
 
 The earlier copies were not run again at that commit.
 
+The script of repair-5 needs the exception that [gave a stale read](bugs/old-disk-voted-without-its-commit.md), and has not run since its removal.
+
+## The loads of 0.6
+
+Each ran with new random choices. The testers ran the first five.
+
+| Load | Commit | Result |
+|---|---|---|
+| `cluster/random-operations.py` | 5085f192 | 8 seeds, 305,913 calls, no violation |
+| `access/role-matrix.py` | 5085f192 | 3,048 of 3,049 checks. The other expects a behavior that was changed on purpose. |
+| `archive/history-soak.py` | 5085f192 and later | 4 seeds, no violation. A copy accepts `audit`'s exit code 1 for an ID that was never issued. |
+| `fhir/load-with-faults.py` | 5085f192 | A copy that sends `Maskstore-Key`: 4 seeds without a violation. A fifth had lasting 409s, probably from s3client-22. |
+| `stress/load-with-faults.py` | 24f18eb8 | 48,848 requests, no violation |
+| `promises/soak.py`, `ballots/soak.py`, `core/soak.py`, `repair/random-faults.py`, `restore/import_load.py` | a97c09b8 | One run of 60 to 120 s each, no violation |
+| `restore/twin_fuzzer.py` | 857addd9 | [Its differences](twin-fuzzer-differences.md) are no wrong answers. Its moves abort at a documented refusal. |
+
+No second reader has checked the two copies.
+
 ## Untried leads
 
 - **Revocation and membership:** wiped servers may satisfy an archive's request for the list. A liar that has just joined may block `cluster apply`.
   `reconcile` may not end a fork during a replacement of stopped servers. With five stopped and two restarted members only `recover` sets the floors, which the runbook does not say. `cluster apply` and `quarantine` may count empty directories.
-- **Writes:** the fix for lossy editors ran only in the simulator for calls with request IDs.
-- **Disks:** `settle` shows no trace of a missed write. `recover` can name a server that was down for under 5 s of a listing, if a lost request times out after that limit.
-- **History:** a flipped bit in the last record of a compacted `MANIFEST`.
+  A deleted `token_file` leaves its tokens valid in a running gateway. `canSaveMap` makes one attempt of 3 s, perhaps behind uploads of a list.
+- **Writes:** Two load processes exited once beside liars, without logs; seven further runs did not show it. A writer's fast clock may date a move's refusal ahead.
+  `TestContendingEditsBesideFaultsBlockNoReads` misses its limit with 1 of 12 other seeds. 24 more bytes in a Query's reply [make two pinned tests fail](bugs/plain-write-dropped-the-stamp.md).
+- **Disks:** `settle` shows no trace of a missed write. Two liars may keep `status` failing. `recover` can name a server that was down for under 5 s of a listing.
+- **Transport:** A spooled request that waits for the queue holds its frame outside every budget. A frozen file system blocks a connection's reader in the spool.
+- **Erasure:** a damaged list of erasures during a suspension; a power loss during an archive's flush; repeating erasures one at a time can double the list.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
+  An allergy whose new version has a contained patient is removed with exit code 0. A `_typeFilter` on Patients may restrict their compartments.
+  If a `Group`'s Patients are exported before its allergies, a list whose last entry was deleted gets 409 after each such night. `appendReachableMedications` is quadratic in a chain of ingredients.

@@ -251,6 +251,11 @@ func TestExportOfATypeIsAnAnswerOnlyForThePatientsThatItSelects(t *testing.T) {
 		{"Group/1/$export", "Group/1/$export?", true},
 		{"Group/1/$export", "$export?", true},
 		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fclinical-status%3Dactive&", true},
+		// inactive-filter
+		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fverification-status:not%3Drefuted,entered-in-error&", true},
+		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fclinical-status%3Dinactive&", false},
+		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fclinical-status:not%3Dactive&", false},
+		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fverification-status%3Dconfirmed&", false},
 	} {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newRequestImport(1, test.patientOperation+"?_type=Patient", formatPatient(0, "A", 1940)))

@@ -58,11 +58,13 @@ func (r Request) HashSelection(resourceType string) uint64 {
 	return max(xxh3.HashString(strings.Join(parts, "\n")), 1)
 }
 
-// HashScope is HashSelection without the filters of Patients, and without those that select only by a status. So equal
+// HashScope is HashSelection without the filters of Patients, and without those that omit only inactive resources. So equal
 // results for Patient and another type mean that the export has that type's current resources of each exported patient.
 func (r Request) HashScope(resourceType string) uint64 {
 	r.filters = slices.DeleteFunc(slices.Clone(r.filters), func(filter string) bool {
-		return resourceType == patientType || len(statusFilterPattern.FindAllString(filter, -1)) == strings.Count(filter, "&")+1
+		_, query, _ := strings.Cut(filter, "?")
+		omitsCurrent := func(parameter string) bool { return !currentStatusPattern.MatchString(parameter) }
+		return resourceType == patientType || !slices.ContainsFunc(strings.Split(query, "&"), omitsCurrent)
 	})
 	return r.HashSelection(resourceType)
 }
@@ -70,8 +72,9 @@ func (r Request) HashScope(resourceType string) uint64 {
 // filterSeparatorPattern matches the comma between two queries of _typeFilter, but none within a query.
 var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 
-// statusFilterPattern matches a search parameter such as status, clinical-status or status:not.
-var statusFilterPattern = regexp.MustCompile(`[?&]([a-z]+-)?status[:=]`)
+// currentStatusPattern matches a search parameter that selects the status active, or excludes only statuses that have ended.
+var currentStatusPattern = regexp.MustCompile(`^((clinical-)?status=([^=]*[,|])?active(,[^=]*)?|` +
+	`([a-z]+-)?status:not=((entered-in-error|refuted|inactive|resolved|stopped|cancelled|completed)(,|$))+)$`)
 
 // constantFilterPattern matches no query, or one whose parameters name the kind of a resource, which rarely changes.
 var constantFilterPattern = regexp.MustCompile(`^([A-Za-z]+\?((category|class|intent|type)(:[a-z-]+)?=[^&?]*(&|$))*)?$`)
