@@ -565,11 +565,14 @@ A further model-run reader, which wrote none of the tests concerned, tried the s
 
 | Test | What is missing |
 |---|---|
-| `killAfterWrites` (listed-47) | CI kills an import with one worker. With several, a failure would depend on the scheduler. `-killed-workers 16` gives the former test, and its eleven tests passed ten runs each with it. |
 | Import's fuzzer (listed-47) | It is a tester's script outside the repository, and still exempts blocked charts. CI has that check: at each export, `TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts` requires the same entries in a blocked patient's bound and claimed charts. It does not compare their marks. |
 | `fault-onset` and `overload-queue` (listed-43) | They are no weaker, but [miss their limits in some runs](bugs/overload-scenarios-miss-their-limits.md). |
 
-slow-link-2 (listed-48) has left this table. The bug is fixed, and its test passes at the original limit of 9 s.
+Two rows have left this table:
+
+- slow-link-2 (listed-48) is fixed, and its test passes at the original limit of 9 s.
+- `killAfterWrites` (listed-47) runs in CI with one worker and, in `TestImportsWithSeveralWorkersAreKilledAtEveryWrite`, with up to 16.
+  Every schedule leaves a state that a real kill can leave, and no assertion depends on the order of the workers' writes. So a failure is a bug, although it may not repeat.
 
 ### The previous reader's restorations (49ee7627, abb6e3c3)
 
@@ -648,6 +651,7 @@ A verdict rests on reading unless it names a run. Nobody else has read this read
 | `TestHostWithASmallListDownloadsALargeOneOverASlowLink` | The second poll must succeed, instead of the first. | Accepted. It was an expected failure, and its demand would have let a liar hold every poll. |
 | `TestRestartRepeatsNoWindowThatFoundNothingToPurge`; `TestInterruptedAppendToTheManifestLosesOnlyThatFlush` | A day passes first; the length file is that of a crash before the sync. | Accepted. The former expectations were s2access-4 and s2access-2, and new tests require the opposite for the former inputs. |
 | The order of two files' new keys (s2ops-13); a resumed change (resumed-removal) | They expect a refusal until the administrator chooses. | Stricter. Both also check the choice. |
+| `TestServersThatLostACommitServeOnFullDisks` | It is an expected failure, with the same script. | **Weaker, and left.** The behavior that it required [gave a stale read](bugs/old-disk-voted-without-its-commit.md). The outage, repair-5, is in the README again. |
 | The two tests of the slow editor (7d686dff) | One and three seeds instead of four | **Narrower. Restored.** With four seeds each takes half a second. |
 | The slow refill; the mutation `recover-drops-an-unvouched-version` | A further limit of 90 s; the new source text | Stricter; as strict |
 | The other expected failures | They are ordinary tests, or cover what remains. | Stricter, with the same limits |
@@ -663,6 +667,7 @@ A verdict rests on reading unless it names a run. Nobody else has read this read
 | `TestNoSequenceOfFaultsGivesAWrongChart` | Seeds from 7200000 on have a thief. A chart whose person it has forged is no longer checked once another command, or a revert beside an earlier thief, has made it wrong. | **An exception, and accepted.** The lower seeds keep their draws and checks. It applied 3 times in 20 seeds, and lasts for the rest of a seed. `checkRevertedValue` still compares every reverted value. |
 | The operator's model: `followsUnorderedMedication` | It allows `both-changed` for a prescription whose Medication is of unknown order. | An exception, and accepted. It needs that Medication's conflict in the same run, and the charts are still compared. **The model does not require the pin**, and the chart then counts as reviewed. |
 | `answerModel.readsAsEmpty` | It calls the product's `CheckList`. | Accepted. That is the reader under test, and the model still supplies the truth. Its new mode exempts a former member whose allergy was never imported, which is the expected failure of s3client-12. |
+| `TestFailedWriteThatSettleHasChosenIsErasedOrNamed` | A chosen blind write must be named, and its deletion is an expected failure. | **Weaker, and left.** That deletion lost an acknowledged write (s3move-5). The remainder, s3ops-5, is in the README. |
 | The erasure's model | It dates its blind writes, as a client does. | Accepted. No assertion or seed changed. |
 | The tests of a merge's marks | Only a resolution ends them, and they cover both charts. One test was deleted, and two lost `checkExported(true)`. | Accepted. The former expectations were the bugs. `TestEveryStatedLinkMarksBothChartsUntilItIsResolved` requires the opposite, and the end by a resolution. |
 | `TestSurvivorOfAnOpenPatientMergeHasNoEmptyList` | It does not kill between the marks of types that clients cannot write. | **Slightly narrower, and left.** It checks only the allergies and the Patients, and each of their writes is still a point of a kill. |
