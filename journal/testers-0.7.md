@@ -29,9 +29,10 @@ Each tester was a model that had written none of the code. Their scripts are not
 | s3chart | Those of empty lists, merges and identity | 6348bef5 and earlier | 14 |
 | s3move | Those of s3ops and s3core | 42ced6f6 | 6 |
 | s3spool | Those of the transport | 24f18eb8 | 2 |
+| s3late | Those of traces, writers' queues, revert and searches | 857addd9 and later | 3 |
 | s3write | Those of request IDs, moves and directories, and upgrades from cde44df9 under load | ac7424c7 | 5 |
 
-Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s3write, s3move, s3erase-1 and -3, s3chart-3 to -5, -9 and -12 to -14, inactive-filter and uncommitted-catch-up, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
+Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s3write, s3move, s3erase-1 and -3, s3chart-3 to -5, -9 and -12 to -14, s3late-1, inactive-filter and uncommitted-catch-up, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
 
 ## The scripts of 0.6
 
@@ -91,5 +92,5 @@ No second reader has checked the two copies.
 - **Transport:** A spooled request that waits for the queue holds its frame outside every budget. A frozen file system blocks a connection's reader in the spool.
 - **Erasure:** a damaged list of erasures during a suspension; a power loss during an archive's flush; repeating erasures one at a time can double the list.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
-  An allergy whose new version has a contained patient is removed with exit code 0. A `_typeFilter` on Patients may restrict their compartments.
+  A client that edits an imported `Patient` into another person causes no conflict. An allergy whose new version has a contained patient is removed with exit code 0. A `_typeFilter` on Patients may restrict their compartments.
   If a `Group`'s Patients are exported before its allergies, a list whose last entry was deleted gets 409 after each such night. `appendReachableMedications` is quadratic in a chain of ingredients.

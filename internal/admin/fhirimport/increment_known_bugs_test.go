@@ -7,11 +7,9 @@ import (
 )
 
 func TestUnsupportedTypeDoesNotRefuseATypeWithinItsName(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3late-1", "the export is partial: it has Immunization resources", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		const immunization = `{"resourceType":"Immunization","id":"i","patient":{"reference":"Patient/0"}}`
-		c.checkConflicts(c.newRequestImport(1, "$export", immunization, formatUnsupportedWarning("ImmunizationRecommendation is not supported")))
-	})
+	c := newMemoryCluster(t)
+	const immunization = `{"resourceType":"Immunization","id":"i","patient":{"reference":"Patient/0"}}`
+	c.checkConflicts(c.newRequestImport(1, "$export", immunization, formatUnsupportedWarning("ImmunizationRecommendation is not supported")))
 }
 
 func TestIncrementWithOnlyAMedicationComparesTheClientsPatient(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -54,6 +55,10 @@ func checkIssues(outcome rawjson.Object) error {
 	return nil
 }
 
+// typeNamePattern matches a chart's type with the rest of a longer type's name, such as DeviceMetric.
+// An escape of JSON or of a URL can put a letter before it.
+var typeNamePattern = regexp.MustCompilePOSIX(`(` + strings.Join(chart.ResourceTypes, "|") + `)(Definition|Metric)?`)
+
 // addUnsupportedTypes adds the issues of an OperationOutcome to Export.UnsupportedTypes.
 func (r *reader) addUnsupportedTypes(outcome rawjson.Object) {
 	r.mutex.Lock()
@@ -65,9 +70,9 @@ func (r *reader) addUnsupportedTypes(outcome rawjson.Object) {
 		if r.export.UnsupportedTypes == nil {
 			r.export.UnsupportedTypes = map[string]bool{}
 		}
-		for _, resourceType := range chart.ResourceTypes { // An escape of JSON or of a URL can put a letter before it.
-			if strings.Contains(string(issue), resourceType) {
-				r.export.UnsupportedTypes[resourceType] = true
+		for _, name := range typeNamePattern.FindAllString(string(issue), -1) {
+			if slices.Contains(chart.ResourceTypes, name) {
+				r.export.UnsupportedTypes[name] = true
 			}
 		}
 	}
