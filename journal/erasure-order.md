@@ -9,6 +9,6 @@ That was wrong wherever two histories meet: in two clusters during a move, and o
 | An erasure orders values only in a cluster that has executed it. Restore names any other skip that may follow it. | `SelectUnordered` | [s3ops-4](bugs/move-drops-value-after-erasure.md), [s3ops-7](bugs/foreign-erasure-bars-own-record.md) |
 | Until a suspension ends, survivors are compared with the tombstone from before it, and its repetition counts as no newer. | `getOriginalTombstone`, `writeTombstone` | [s3ops-8](bugs/returned-disk-serves-an-erased-value.md) |
 | A higher version alone does not prove that a blind write has followed a tombstone. | `findStaleKeys` | [s3ops-5](bugs/settle-returns-an-erased-failed-write.md) |
-| No suspension waits for an archive, or for a write that cannot fit. | `RepeatErasures`, `shareErasures` | [s3ops-6](bugs/stopped-agent-keeps-cluster-suspended.md), [s3ops-2](bugs/full-erasure-list-blocks-restore.md) |
+| No suspension waits for a write that cannot fit. The same rule for archives [was wrong](bugs/archives-serve-returned-erased-values.md). | `shareErasures` | [s3ops-2](bugs/full-erasure-list-blocks-restore.md) |
 
 An error that satisfies `NeedsOperator` gives exit code 1, but ends the suspension, because no repetition of the restore could remove it.

@@ -134,6 +134,32 @@ func (s *stateRestorer) checkSkippedValues(ctx context.Context) error {
 	return err
 }
 
+// checkRestoredKeys names, in s.erasureErr, the keys of all parts that an erasure has left with an outdated record.
+func (s *stateRestorer) checkRestoredKeys(ctx context.Context) error {
+	if s.options.IsDryRun || s.restorer.isOwnBackup() || (s.erasures.IsEmpty() && s.source.erasures.IsEmpty()) {
+		return nil
+	}
+	var skippedKeys, newKeys []string
+	isSelected := s.options.getSelector()
+	_, err := s.source.VisitRecords(func(record bulk.Record) error {
+		switch {
+		case !isSelected(record.Key):
+		case s.erasures.HasKey(record.Key):
+			skippedKeys = append(skippedKeys, record.Key)
+		case s.source.erasures.HasKey(record.Key) && !record.Deleted:
+			newKeys = append(newKeys, record.Key)
+		}
+		return ctx.Err()
+	})
+	if err == nil {
+		err = s.newEraser().CheckRestoredKeys(ctx, s.describeBackup(), s.erasures, skippedKeys, newKeys)
+	}
+	if erasure.NeedsOperator(err) {
+		s.erasureErr, err = errors.Join(s.erasureErr, err), nil
+	}
+	return err
+}
+
 // repeatErasures follows the last record of all parts.
 func (s *stateRestorer) repeatErasures(ctx context.Context) error {
 	if s.options.IsDryRun || s.store.ScanRecords == nil {

@@ -155,6 +155,9 @@ func (s *stateRestorer) finishRestore(ctx context.Context, t *tally) error {
 	if err := s.checkSkippedValues(ctx); err != nil {
 		return err
 	}
+	if err := s.checkRestoredKeys(ctx); err != nil {
+		return err
+	}
 	if err := s.repeatErasures(ctx); err != nil {
 		return err
 	}

@@ -16,49 +16,23 @@ import (
 
 // This file repeats erasures, and lists them.
 
-// ErrPendingArchives means that a repetition has left the archives to UpdateArchives.
-var ErrPendingArchives = errors.New(`an archive may keep erased values; start every repair agent, and run "maskstore erase repeat"`)
-
 // NeedsOperator reports whether err only names what an operator has to do after a finished repetition or restore.
 func NeedsOperator(err error) bool {
 	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) ||
-		errors.Is(err, ErrPendingArchives) || errors.Is(err, ErrUnorderedErasure)
+		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords)
 }
 
 // RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and
-// each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive,
-// but no suspension waits for one. An error that satisfies NeedsOperator, and names only suspended keys, follows all of that.
+// each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive.
+// An error that satisfies NeedsOperator, and names only suspended keys, follows all of that.
 func (e *Eraser) RepeatErasures(ctx context.Context) error {
-	isSuspended := e.Store != nil && e.Store.Map().Recovery.CountSuspendedPartitions() > 0
-	var kept keptKeys
-	var err error
-	if isSuspended && e.Archives != nil { // An agent that hangs would otherwise take archiveTimeout.
-		_, err = e.Archives().ReadErasureStates(ctx)
-	}
-	if err == nil {
-		kept, err = e.repeatErasures(ctx)
-	}
-	if err != nil && isSuspended && e.Archives != nil {
-		archiveErr := err
-		if kept, err = e.withoutArchives().repeatErasures(ctx); err == nil {
-			err = e.checkPendingKeys(archiveErr)
-		}
-	}
-	if err != nil && !NeedsOperator(err) {
+	kept, err := e.repeatErasures(ctx)
+	if err != nil {
 		return err
 	}
 	kept.belowTombstone = slices.DeleteFunc(kept.belowTombstone, e.isServed)
 	kept.blindWrites = slices.DeleteFunc(kept.blindWrites, e.isServed)
-	return errors.Join(err, e.checkKeptKeys(kept))
-}
-
-// checkPendingKeys wraps archiveErr in ErrPendingArchives, unless the archives have nothing to erase.
-func (e *Eraser) checkPendingKeys(archiveErr error) error {
-	log, err := e.loadLog()
-	if err != nil || len(log.PendingKeys) == 0 {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrPendingArchives, archiveErr)
+	return e.checkKeptKeys(kept)
 }
 
 // withoutArchives returns a copy of e that only logs the keys that the archives have to erase.

@@ -9,36 +9,36 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 )
 
+func namesChartNote(err error) bool {
+	return erasure.NeedsOperator(err) && strings.Contains(err.Error(), chartNoteKey)
+}
+
 func TestMoveServesNoValueThatAnUnfinishedErasureHasDeleted(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3move-1", "the target serves the erased note", func(t *testing.T) {
-		source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
-		source.editChartNote("erased")
-		requireNoError(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath))
-		source.Connection.Archives = newFailingArchiveClient
-		if _, err := source.eraser.Erase(t.Context(), erasure.Request{Keys: []string{chartNoteKey}}); err == nil {
-			t.Fatal("the erasure has finished without its archive")
-		}
-		source.editChartNote("new")
-		err := target.restoreNotes(source.exportNotes(), source.eraser.LogPath)
-		if err == nil && string(target.Memory.Records[chartNoteKey].Value) == "erased" {
-			t.Error("the target serves the erased note, expected the new one, none, or an error of restore")
-		}
-	})
+	source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
+	source.editChartNote("erased")
+	requireNoError(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath))
+	source.Connection.Archives = newFailingArchiveClient
+	if _, err := source.eraser.Erase(t.Context(), erasure.Request{Keys: []string{chartNoteKey}}); err == nil {
+		t.Fatal("the erasure has finished without its archive")
+	}
+	source.editChartNote("new")
+	err := target.restoreNotes(source.exportNotes(), source.eraser.LogPath)
+	if !namesChartNote(err) && string(target.Memory.Records[chartNoteKey].Value) == "erased" {
+		t.Error("the target serves the erased note, expected the new one, none, or an error of restore")
+	}
 }
 
 func TestMoveKeepsAValueThatFollowsTheErasuresOfBothClusters(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3move-2", `the note is "", expected "new"`, func(t *testing.T) {
-		source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
-		source.editChartNote("erased")
-		requireNoError(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath))
-		target.eraseChart()
-		time.Sleep(time.Millisecond) // The source's erasure must have the later start.
-		source.eraseChart()
-		source.editChartNote("new")
-		if err := target.restoreNotes(source.exportNotes(), source.eraser.LogPath); err == nil {
-			target.checkChartNote("new")
-		}
-	})
+	source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
+	source.editChartNote("erased")
+	requireNoError(t, target.restoreNotes(source.exportNotes(), source.eraser.LogPath))
+	target.eraseChart()
+	time.Sleep(time.Millisecond) // The source's erasure must have the later start.
+	source.eraseChart()
+	source.editChartNote("new")
+	if err := target.restoreNotes(source.exportNotes(), source.eraser.LogPath); !namesChartNote(err) {
+		target.checkChartNote("new")
+	}
 }
 
 func TestRestoreIntoANewClusterFinishesWithoutAnArchive(t *testing.T) {

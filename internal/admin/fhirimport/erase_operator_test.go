@@ -256,8 +256,9 @@ func TestLaterBackupReplacesARepeatedTombstone(t *testing.T) {
 	c.checkChartNote("new")
 }
 
-// s3ops-6
-func TestRestoreAfterLostDisksFinishesWithoutAnArchive(t *testing.T) {
+// restoreErasedNoteWithoutArchive returns the result of a restore after settle has chosen an erased value.
+func restoreErasedNoteWithoutArchive(t *testing.T) error {
+	t.Helper()
 	c := newNoteCluster(t, "own")
 	survivor := c.editChartNote("erased")
 	saved := c.exportNotes()
@@ -265,16 +266,27 @@ func TestRestoreAfterLostDisksFinishesWithoutAnArchive(t *testing.T) {
 	c.loseDisks()
 	c.chooseSurvivor(survivor)
 	c.Connection.Archives = newFailingArchiveClient
-	if err := c.restoreNotes(saved, ""); !errors.Is(err, erasure.ErrPendingArchives) {
-		t.Errorf("error = %v, expected ErrPendingArchives", err)
-	}
+	err := c.restoreNotes(saved, "")
 	c.checkChartNote("")
 	if err := c.eraser.CheckArchives(t.Context()); err == nil || !strings.Contains(err.Error(), "erase repeat") {
 		t.Errorf("the status is %v, expected a request for erase repeat", err)
 	}
-	c.setRecovery(1, false)
-	_, err := c.importUnderLock(c.newImport("north", formatAllergy("a", 1, "egg"))) // The restore has released its lock.
-	requireNoError(t, err)
+	return err
+}
+
+// s3move-3
+func TestRestoreKeepsTheSuspensionWhileAnArchiveHasAReturnedValue(t *testing.T) {
+	if err := restoreErasedNoteWithoutArchive(t); err == nil || erasure.NeedsOperator(err) {
+		t.Errorf("error = %v, expected one that prolongs the suspension", err)
+	}
+}
+
+func TestRestoreAfterLostDisksFinishesWithoutAnArchive(t *testing.T) {
+	knownbug.ExpectFailure(t, "s3ops-6", "expected none that prolongs the suspension", func(t *testing.T) {
+		if err := restoreErasedNoteWithoutArchive(t); err != nil && !erasure.NeedsOperator(err) {
+			t.Errorf("error = %v, expected none that prolongs the suspension", err)
+		}
+	})
 }
 
 // newOversizedKeys returns keys that no list of erasures can take, even compressed.
