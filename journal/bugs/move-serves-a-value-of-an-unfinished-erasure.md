@@ -6,3 +6,4 @@
 - **Fix:** `CheckRestoredKeys` reads each skipped key of an erasure that is not adopted. If it has an earlier backup's copy, restore names it and exits with 1.
 - **Test:** `TestMoveServesNoValueThatAnUnfinishedErasureHasDeleted`.
 - **Cost:** One more pass over another cluster's backup if there are erasures. The copy is served until the operator finishes the erasure and restores again.
+- **Failed attempt:** Naming every copy also named one from a backup that follows the erasure (`TestNoRestoreReturnsAnErasedChart`).

@@ -35,10 +35,11 @@ func (e *Eraser) CheckRestoredKeys(ctx context.Context, backup Backup, later bul
 	err = e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
 		stored := provenance.Decode(bulk.GetPlaintext(current))
 		isFromSource := stored.BackupPosition.HasSameCluster(source)
+		isNewData := stored.BackupTime > backup.StartedAt && log.isFromLaterBackup(key, current)
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch isSkipped := later.HasKey(key); {
-		case isSkipped && current.Exists() && isFromSource && stored.BackupTime != 0:
+		case isSkipped && current.Exists() && isFromSource && stored.BackupTime != 0 && !isNewData:
 			copiedKeys = append(copiedKeys, key)
 		case !isSkipped && !current.Exists() && !isFromSource: // A client's deletion of a copy keeps its BackupPosition.
 			deletedKeys = append(deletedKeys, key)
