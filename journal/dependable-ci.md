@@ -35,6 +35,7 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | 5085f192 | None, on the CI's own machine | Passed in 23 minutes |
 | ac7424c7 | 100 to 180 | Passed in 37 minutes |
 | 24f18eb8 | 60 to 340 | **Failed** in three tests of test/e2e |
+| 164bfe7b | 30 to 100 | Stopped near the end of its step `go test`, without a failure, to test the final commit |
 
 In the first failure one of nine servers kept the version pending. The test had switched anti-entropy off, and required the sweep of lost Commits to reach every member, although its read skips a slow one.
 With one server paused during the sweep, that server lacked the Commit in 12 of 12 runs, and an agent with anti-entropy then gave it the Commit in all 12. The test now checks both steps.
