@@ -698,3 +698,9 @@ No seed ends in an excused stall, and `settle` and `recover` get nothing from th
 - A change is given up if a new server lies and refuses the map. At n=5 and 7, which `init` refuses, the liars stop before a change must finish.
 - When the faults end, full disks get space, and the agents get the latest map, as in 0.1.0. Recovery from a full disk has only the replica's tests.
 - The seeds draw all nine sizes from 4b+1 to 4b+3. A third have n=5 or 7, and half have no conditional write.
+
+## A crash of the race detector
+
+| Test | Change | Verdict of a model-run second reader |
+|---|---|---|
+| `TestRunningArchiveLosesNoValueUnderLoad` | It runs only without the detector, [whose runtime it can crash](dependable-ci.md#runs). | Accepted, and **weaker for data races**: no other test of its package calls `Archive.Run` directly. A variant outside synctest would restore that. Its assertion is unchanged. |

@@ -35,7 +35,8 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | 5085f192 | None, on the CI's own machine | Passed in 23 minutes |
 | ac7424c7 | 100 to 180 | Passed in 37 minutes |
 | 24f18eb8 | 60 to 340 | **Failed** in three tests of test/e2e |
-| 164bfe7b | 30 to 100 | Stopped near the end of its step `go test`, without a failure, to test the final commit |
+| 164bfe7b | 30 to 100 | Stopped near the end of its step `go test`, without a failure, to test a later commit |
+| f2f5e69c | None, after its first minute | **Failed** under the race detector, which crashed in `TestRunningArchiveLosesNoValueUnderLoad` |
 
 In the first failure one of nine servers kept the version pending. The test had switched anti-entropy off, and required the sweep of lost Commits to reach every member, although its read skips a slow one.
 With one server paused during the sweep, that server lacked the Commit in 12 of 12 runs, and an agent with anti-entropy then gave it the Commit in all 12. The test now checks both steps.
@@ -47,5 +48,8 @@ The third was one data race in a test's hook: `runBeforeWrite` cleared `Intercep
 
 The fourth had timeouts in `TestGatewayMemoryIsBounded` and two tests of repeated requests, with "no reply" from all nine servers, while a scenario and eight other jobs took the load average to 340.
 The three tests then ran alternately with 5085f192, three times each at a load average of about 50. All passed, and each took less time with the newer code. CPU starvation is inferred from that.
+
+The fifth was a SIGSEGV in the detector's own `SlotLock`, while a synctest bubble ran its timers. One of ten further processes ended in a failed internal check of the detector, and the others reached a timeout of 100 s without a report.
+In Go 1.26.8 all timers of a bubble share one context of the detector, which a `select` and the bubble's root can use at once. That interleaving is inferred from the source. The test now runs only without the detector.
 
 CI has no `promtool`. With Debian's, version 2.42, `alerts_test.yml` passed at d8e55802.

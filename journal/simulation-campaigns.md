@@ -166,5 +166,6 @@ The script of `bulk-copy-settles-for-lying-listings` had stopped failing. The mu
 | d8e55802 | 720000000 | 40,000 | 0 |
 | 48786a19, with the stamps, the traces of missed writes and the new leases | 770000000 | 20,000 | 0 |
 | 03b27535 | 850000000 | 40,000 | [1 stale read](bugs/old-disk-voted-without-its-commit.md), now fixed |
+| 164bfe7b | 851000000 | 60,000 | 0 |
 
 One seed with `--small-tables`, 610422195, was reported as a violation because of a fault of the checker (checker-3), which is fixed.
