@@ -19,7 +19,7 @@ The flag is a mark with the name `\xfemissing-entries`, which every release keep
 |---|---|
 | Mark every list that loses its patient. | Each departure would need a resolution, and an unknown patient would be an incomplete one. |
 | Every source that has had entries must still state the patient. | The undo of a second source, or the unbinding of a wrong patient, would leave a correct chart unreadable. A chart in which another source vouches is as if the first had never been imported. |
-| Require known members for every empty list of a `Group`. | No export of a single type would prove anything. [That case is open](bugs/former-group-member-reads-as-empty.md). |
+| Require known members for every empty list of a `Group`. | No export of a single type would prove anything. A list that never had an entry has [a weaker condition](group-membership.md). |
 | Fail every empty list beside a marked `Patient`. | One conflict about a phone number would make the whole chart unreadable. |
 
 **Cost.** A search of a list with only clients' entries takes the reads of an empty one: the `Patient`, its sources' states and the list again. In a cluster with several sources, import reads the `Patient` before it creates a list. Neither time was measured.

@@ -138,6 +138,16 @@ func (l *List) NeedsPatient() bool {
 	return !l.isIncomplete && !slices.ContainsFunc(l.entries, isProof)
 }
 
+// ListSources returns the names of the sources that have a resource of the list's type in it.
+func (l *List) ListSources() (sources []string) {
+	for _, e := range l.entries {
+		if source := e.stored.GetSourceName(); e.resourceType == l.name.Type && source != "" && !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
 // SetIncomplete has the effect of Record.IsIncomplete.
 func (l *List) SetIncomplete() { l.isIncomplete = true }
 

@@ -65,7 +65,7 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, search *fhirapi.
 	for isProven := !list.needsPatient; !isProven && (failure == nil && search != nil || isResourceAbsent(name, failure)); {
 		memory.Release()
 		previous := list
-		patient, patientFailure := h.readPatientStatus(c, name, list.provesPatient)
+		patient, patientFailure := h.readPatientStatus(c, name, list.provesPatient, list.sources)
 		if patientFailure != nil {
 			failure = selectPatientFailure(failure, patientFailure)
 			break
@@ -104,6 +104,7 @@ type renderedList struct {
 	marks         provenance.Provenance
 	provesPatient bool
 	needsPatient  bool
+	sources       []string // of the list's imported resources, if a search has matched none
 }
 
 // renderList leaves the memory for the body, and more, in parsingMemory. patient is zero, or a result of readPatientStatus.
@@ -132,7 +133,7 @@ func (h *handler) renderList(
 	rendered.marks = provenance.Decode(envelope.Plaintext{Provenance: []byte(record.provenance)})
 	err = patient.checkList(name, exists, rendered.needsPatient, rendered.marks)
 	if search != nil && !rendered.needsPatient && list.LacksMatch(search) { // Another source may have a match.
-		rendered.needsPatient = true
+		rendered.needsPatient, rendered.sources = true, list.ListSources()
 		err = cmp.Or(err, patient.checkList(name, exists, true, provenance.Provenance{}))
 	}
 	if err != nil {
@@ -154,6 +155,8 @@ type patientStatus struct {
 	isImported bool // the Patient names the list, or its chart is erased; the list is then no answer unless it exists
 	// evidence is nil unless it has been read.
 	evidence *fhirimport.PatientEvidence
+	// lacksSourceProof means that the chart has no Patient, and that the list may lack resources of its own sources.
+	lacksSourceProof bool
 }
 
 // checkList returns an error that matches fhirapi.ErrIncompleteList if the list with the provenance marks is no answer.
@@ -171,9 +174,10 @@ func (p patientStatus) checkList(name fhirapi.ListName, exists, needsPatient boo
 }
 
 // readPatientStatus is checkPatient with the evidence. isKnown means that the list's entries show that the patient exists.
-func (h *handler) readPatientStatus(c *call, name fhirapi.ListName, isKnown bool) (patientStatus, *problem) {
-	status, failure := h.checkPatient(c, name, true)
-	if isKnown && getOutcome(failure) == problemUnknownPatient.Code {
+// Without a Patient, listSources must then have exported all resources of the type.
+func (h *handler) readPatientStatus(c *call, name fhirapi.ListName, isKnown bool, listSources []string) (patientStatus, *problem) {
+	status, failure := h.checkPatient(c, name, true, listSources)
+	if isKnown && !status.lacksSourceProof && getOutcome(failure) == problemUnknownPatient.Code {
 		return patientStatus{evidence: &fhirimport.PatientEvidence{}}, nil
 	}
 	return status, failure
@@ -181,8 +185,10 @@ func (h *handler) readPatientStatus(c *call, name fhirapi.ListName, isKnown bool
 
 // checkPatient returns problemUnknownPatient unless the chart of name has a Patient resource. It discloses nothing
 // else of that resource, so it needs only the right to read the list, whose emptiness would otherwise have two meanings.
-// It sets the evidence only if readsSources.
-func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool) (status patientStatus, failure *problem) {
+// It sets the evidence only if readsSources. listSources decide lacksSourceProof.
+func (h *handler) checkPatient(
+	c *call, name fhirapi.ListName, readsSources bool, listSources []string,
+) (status patientStatus, failure *problem) {
 	key := name.PatientList().Key()
 	entry := h.newAuditEntry(c, operationExists, key)
 	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
@@ -199,21 +205,24 @@ func (h *handler) checkPatient(c *call, name fhirapi.ListName, readsSources bool
 			}
 			status.isImported, err = h.erasures.isChartErased(chart.ParsePatientID(key), readList)
 		}
+		readValue := func(key string) ([]byte, error) {
+			_, state, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
+			return state, err
+		}
 		switch {
 		case err != nil || (hasPatient && !readsSources):
 			return err
 		case hasPatient:
 			patient := envelope.Plaintext{Value: value, Provenance: []byte(metadata.Provenance)}
-			evidence, err := fhirimport.ReadPatientEvidence(patient, name.Type, func(key string) ([]byte, error) {
-				_, state, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
-				return state, err
-			})
+			evidence, err := fhirimport.ReadPatientEvidence(patient, name.Type, readValue)
 			status.evidence = &evidence
 			return err
 		case metadata.IsIncomplete: // only the entry of a Patient is written after the rest of its chart
 			return fmt.Errorf("%w: %s has no Patient, so the chart may lack other resources too", fhirapi.ErrIncompleteList, key)
 		}
-		return fhirapi.NewUnknownPatientError(name)
+		isCovered, err := fhirimport.CoversChartWithoutPatient(listSources, name.Type, readValue)
+		status.lacksSourceProof = !isCovered
+		return cmp.Or(err, fhirapi.NewUnknownPatientError(name))
 	}
 	failure = convertError(h.runOperation(c, operationExists, name.Key(), memory, 0, callStore))
 	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, failure)) != nil {
@@ -281,7 +290,7 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 	var patientFailure *problem // It matters only if the list is empty.
 	var patient patientStatus
 	if isCreation {
-		patient, patientFailure = h.checkPatient(c, name, false)
+		patient, patientFailure = h.checkPatient(c, name, false, nil)
 	}
 	var isUnproven, needsPatient, exists bool // of the last list that update has seen
 	var marks provenance.Provenance
@@ -312,7 +321,7 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 	}
 	_, failure = h.writeRecord(c, write{operation: operationPatch, key: name.Key(), value: body, update: update, tag: change.Tag()})
 	if needsPatient && isResourceAbsent(name, failure) {
-		patient, patientFailure = h.readPatientStatus(c, name, !isUnproven)
+		patient, patientFailure = h.readPatientStatus(c, name, !isUnproven, nil)
 		failure = selectPatientFailure(failure, cmp.Or(patientFailure, convertError(patient.checkList(name, exists, true, marks))))
 	}
 	if getOutcome(failure) == problemNotModified.Code {

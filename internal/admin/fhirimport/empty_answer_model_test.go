@@ -25,7 +25,6 @@ type truePatient struct {
 	allergyDay int    // of the one allergy, to latex, or 0
 	leftDay    int    // on which it leaves every Group, or 0
 	isRedacted bool   // a Group's later exports still have a Patient without content
-	hadAllergy bool   // the cluster has had the allergy
 }
 
 // modelRequest is a request to that server.
@@ -163,9 +162,7 @@ func (m *answerModel) addClientEntry() {
 func (m *answerModel) checkAnswers(currentDay int) {
 	for id, patient := range m.patients {
 		isDue := patient.allergyDay != 0 && patient.allergyDay <= max(patient.createdDay, currentDay)
-		m.patients[id].hadAllergy = patient.hadAllergy || m.hasImportedAllergy(id)
-		// TestFormerMemberWithoutAnImportedListHasNoEmptyAnswer has the other former members.
-		if isDue && (patient.leftDay == 0 || patient.hadAllergy) && m.readsAsEmpty(id) {
+		if isDue && m.readsAsEmpty(id) {
 			m.t.Fatalf("patient %d, %+v, reads as having no allergies after\n%s", id, patient, strings.Join(m.history, "\n"))
 		}
 	}

@@ -38,6 +38,8 @@ type proof struct {
 	End       proofEnd
 	Complete  proofEnd // the last export from the beginning
 	Members   proofEnd // the last export that has the whole history of a Group's new members
+	// Membership is zero, except in the chain of the expired runs of a Group or a filter.
+	Membership membership
 	// IsFinished means that the run has merged all of its lists.
 	IsFinished bool
 	// IsEmptyType means that an operator has stated that the source keeps no resources of Types, for later patients too.
@@ -61,6 +63,14 @@ func (e proofEnd) follows(arrival provenance.Arrival) bool {
 		return arrival.RunNumber <= e.RunNumber
 	}
 	return arrival.Time <= e.Time || arrival.RunNumber <= e.UndatedRun
+}
+
+// convertToArrival returns the newest export of e as an argument of follows.
+func (e proofEnd) convertToArrival() provenance.Arrival {
+	if e.UndatedRun == e.RunNumber {
+		return provenance.Arrival{RunNumber: e.RunNumber}
+	}
+	return provenance.Arrival{RunNumber: e.RunNumber, Time: e.Time}
 }
 
 // getTypeBit returns the set of only resourceType, which is empty unless a chart can have that type.
@@ -132,6 +142,9 @@ func mergeEvidence(parts []evidence) evidence {
 	}
 	for _, resourceType := range chart.ResourceTypes {
 		chain, detached := chainProofs(slices.DeleteFunc(selectProofs(parts, resourceType), func(p proof) bool { return !p.IsFinished }))
+		if chain.ScopeHash != serverScope {
+			chain.Membership = findMembership(parts, resourceType, chain.ScopeHash)
+		}
 		if chain.End.RunNumber != 0 {
 			merged.addProof(resourceType, chain)
 		}

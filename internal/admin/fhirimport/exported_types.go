@@ -28,7 +28,8 @@ func (e PatientEvidence) CheckList(key string, marks provenance.Provenance) erro
 	switch {
 	case len(e.SourcesWithoutType) > 0:
 		return fmt.Errorf("the imported exports do not cover this patient's %s resources; import a complete export of "+
-			"that type, or, if the source has none, run maskstore import --source NAME --empty-type %[1]s", path.Base(key))
+			"that type with the Patients, or, if the source has none, run maskstore import --source NAME --empty-type %[1]s",
+			path.Base(key))
 	case marks.HasImportedWrite() && !e.IsStated:
 		return fmt.Errorf("%s has lost its imported entries, and no source is known to still have the patient; "+
 			"import a complete export with the Patients, or review the list and store it without a condition", key)
@@ -47,31 +48,26 @@ func ReadPatientEvidence(
 	}
 	marks := provenance.Decode(patient)
 	var sources []string
-	isStated := !envelope.HasIncompleteMark(patient.Provenance)
+	isMarked := envelope.HasIncompleteMark(patient.Provenance)
+	isStated := !isMarked
 	isProven := false
 	for _, entry := range bundle.Entries {
 		source := entry.GetSourceName()
 		if source == "" {
 			continue
 		}
-		record := envelope.Plaintext{Key: formatSourceKey(source)}
-		if record.Value, err = readValue(record.Key); err != nil {
+		parts, err := readEvidence(source, readValue)
+		if err != nil {
 			return result, err
 		}
-		var state sourceState
-		if len(record.Value) > 0 {
-			if state, _, err = bulk.DecodeState[sourceState](record); err != nil {
-				return result, err
-			}
-		}
-		parts := state.listEvidence()
 		proofs := selectProofs(parts, resourceType)
 		if len(proofs) == 0 {
 			sources = append(sources, source)
 			continue
 		}
 		for _, arrival := range listPossibleArrivals(parts, marks, source) {
-			if !coversPatient(proofs, arrival, fhir.FindLastUpdated(entry.GetResource())) {
+			isCovered := coversPatient(proofs, arrival, fhir.FindLastUpdated(entry.GetResource()))
+			if !isCovered || !wasMemberInExport(parts, resourceType, arrival, isMarked) {
 				return PatientEvidence{SourcesWithoutType: []string{source}}, nil
 			}
 			isStated = isStated && isKnownMember(proofs, selectProofs(parts, "Patient"), arrival)
@@ -82,6 +78,39 @@ func ReadPatientEvidence(
 		return PatientEvidence{IsStated: isStated}, nil
 	}
 	return PatientEvidence{SourcesWithoutType: sources}, nil
+}
+
+// CoversChartWithoutPatient reports whether a list of resourceType has all resources of the sources of its entries,
+// although its chart has no Patient. A source that exports Patients has omitted this one, or has not yet stated it.
+// readValue is as in ReadPatientEvidence.
+func CoversChartWithoutPatient(sources []string, resourceType string, readValue func(key string) ([]byte, error)) (bool, error) {
+	for _, source := range sources {
+		parts, err := readEvidence(source, readValue)
+		if err != nil {
+			return false, err
+		}
+		exportsPatients := slices.ContainsFunc(parts, func(part evidence) bool { return part.Arrival.RunNumber != 0 })
+		chain, isUnbroken := findChain(selectProofs(parts, resourceType), provenance.Arrival{})
+		if exportsPatients || !isUnbroken || chain.ScopeHash != serverScope {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// readEvidence returns the result of listEvidence for source.
+func readEvidence(source string, readValue func(key string) ([]byte, error)) (parts []evidence, err error) {
+	record := envelope.Plaintext{Key: formatSourceKey(source)}
+	if record.Value, err = readValue(record.Key); err != nil {
+		return nil, err
+	}
+	var state sourceState
+	if len(record.Value) > 0 {
+		if state, _, err = bulk.DecodeState[sourceState](record); err != nil {
+			return nil, err
+		}
+	}
+	return state.listEvidence(), nil
 }
 
 // isKnownMember reports whether a patient was still in the scope of the newest complete export of proofs, which are of
@@ -98,11 +127,7 @@ func isKnownMember(proofs, patientProofs []proof, arrival provenance.Arrival) bo
 	if members.ScopeHash == newest.ScopeHash {
 		known = known.merge(members.Complete)
 	}
-	removal := provenance.Arrival{Time: newest.Complete.Time, RunNumber: newest.Complete.RunNumber}
-	if newest.Complete.UndatedRun == removal.RunNumber {
-		removal.Time = 0
-	}
-	return known.follows(removal)
+	return known.follows(newest.Complete.convertToArrival())
 }
 
 // listPossibleArrivals returns the arrival in marks, the provenance of a Patient list. Without one, the patient may have

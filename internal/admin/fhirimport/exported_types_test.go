@@ -14,16 +14,17 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
+func (c *testCluster) readValue(key string) ([]byte, error) {
+	record, err := c.Records.Read(c.t.Context(), key)
+	return record.Value, err
+}
+
 // readAllergyEvidence returns the result of ReadPatientEvidence for the chart with chartID.
 func (c *testCluster) readAllergyEvidence(chartID int) PatientEvidence {
 	c.t.Helper()
-	readValue := func(key string) ([]byte, error) {
-		record, err := c.Records.Read(c.t.Context(), key)
-		return record.Value, err
-	}
 	patient, err := c.Records.Read(c.t.Context(), formatListKey(chartID, patientType))
 	requireNoError(c.t, err)
-	evidence, err := ReadPatientEvidence(patient.Plaintext, allergyType, readValue)
+	evidence, err := ReadPatientEvidence(patient.Plaintext, allergyType, c.readValue)
 	requireNoError(c.t, err)
 	return evidence
 }
@@ -248,7 +249,7 @@ func TestExportOfATypeIsAnAnswerOnlyForThePatientsThatItSelects(t *testing.T) {
 		{"$export", "Group/1/$export?", false},
 		{"Group/2/$export", "Group/1/$export?", false},
 		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fcategory%3Dfood&", false},
-		{"Group/1/$export", "Group/1/$export?", true},
+		{"Group/1/$export", "Group/1/$export?", false}, // s3client-12: the patient may have left between the exports.
 		{"Group/1/$export", "$export?", true},
 		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fclinical-status%3Dactive&", true},
 		// inactive-filter

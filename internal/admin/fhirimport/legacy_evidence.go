@@ -51,7 +51,9 @@ func deriveEvidence(
 			periods = []period{{Until: completeEnd.Time}}
 		}
 		for _, past := range periods {
-			next := proof{ScopeHash: normalizeScope(past.SelectionHash), Since: past.Since, End: newEnd(past.Until)}
+			// A filter of the Patients may have restricted the other types too.
+			scopeHash := cmp.Or(normalizeScope(past.SelectionHash), normalizeScope(covered.findSelection("Patient")))
+			next := proof{ScopeHash: scopeHash, Since: past.Since, End: newEnd(past.Until)}
 			next.IsFinished = isFinished(resourceType)
 			if hasComplete && past.Since == 0 {
 				next.Complete, next.Members = completeEnd, completeEnd

@@ -85,19 +85,6 @@ func TestGroupExportWithoutPatientsProvesNoRemoval(t *testing.T) {
 	checkStated(true)
 }
 
-// s3client-12: the patient has left the Group before its first export of allergies.
-func TestFormerMemberWithoutAnImportedListHasNoEmptyAnswer(t *testing.T) {
-	t.Parallel()
-	m := &answerModel{testCluster: newMemoryCluster(t)}
-	m.checkConflicts(m.newRequestImport(1, "Group/1/$export?_type=Patient", formatPatient(0, "A", 1940)))
-	m.checkConflicts(m.newRequestImport(2, "Group/1/$export?_type=AllergyIntolerance", formatAllergy("b", 1, "soy")))
-	knownbug.ExpectFailure(t, "s3client-12", "reads as empty", func(t *testing.T) {
-		if m.readsAsEmpty(0) {
-			t.Error("the list reads as empty, although the patient may have left the Group")
-		}
-	})
-}
-
 // s3client-21
 func TestPatientWhoReturnsAfterAnOmissionHasAGap(t *testing.T) {
 	t.Parallel()

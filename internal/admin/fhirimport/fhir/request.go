@@ -49,24 +49,30 @@ func (r Request) HasBaseURL(baseURL string) bool {
 // HashSelection identifies which of the source's resources of resourceType the request selects. It is never 0.
 // Sources' states store the result, so it must not change.
 func (r Request) HashSelection(resourceType string) uint64 {
-	parts := []string{r.groupID}
-	for _, filter := range r.filters {
-		if strings.HasPrefix(filter, resourceType+"?") {
-			parts = append(parts, filter)
-		}
-	}
-	return max(xxh3.HashString(strings.Join(parts, "\n")), 1)
+	return r.hashFilters(r.selectFilters(resourceType))
 }
 
-// HashScope is HashSelection without the filters of Patients, and without those that omit only inactive resources. So equal
-// results for Patient and another type mean that the export has that type's current resources of each exported patient.
+// HashScope is HashSelection without the filters that omit only inactive resources, and with those of Patients, which
+// a server may apply to their compartments too. So equal results for Patient and another type mean that the export has
+// that type's current resources of each exported patient.
 func (r Request) HashScope(resourceType string) uint64 {
-	r.filters = slices.DeleteFunc(slices.Clone(r.filters), func(filter string) bool {
+	filters := r.selectFilters(patientType)
+	for _, filter := range r.selectFilters(resourceType) {
 		_, query, _ := strings.Cut(filter, "?")
 		omitsCurrent := func(parameter string) bool { return !currentStatusPattern.MatchString(parameter) }
-		return resourceType == patientType || !slices.ContainsFunc(strings.Split(query, "&"), omitsCurrent)
-	})
-	return r.HashSelection(resourceType)
+		if resourceType != patientType && slices.ContainsFunc(strings.Split(query, "&"), omitsCurrent) {
+			filters = append(filters, filter)
+		}
+	}
+	return r.hashFilters(filters)
+}
+
+func (r Request) selectFilters(resourceType string) []string {
+	return slices.DeleteFunc(slices.Clone(r.filters), func(filter string) bool { return !strings.HasPrefix(filter, resourceType+"?") })
+}
+
+func (r Request) hashFilters(filters []string) uint64 {
+	return max(xxh3.HashString(strings.Join(append([]string{r.groupID}, filters...), "\n")), 1)
 }
 
 // filterSeparatorPattern matches the comma between two queries of _typeFilter, but none within a query.

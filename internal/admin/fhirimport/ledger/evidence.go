@@ -16,6 +16,8 @@ type Proof struct {
 	End         ProofEnd
 	Complete    ProofEnd
 	Members     ProofEnd
+	Confirmed   ProofEnd
+	LastPartial ProofEnd
 	IsFinished  bool
 	IsEmptyType bool
 }
