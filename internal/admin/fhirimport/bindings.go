@@ -32,9 +32,11 @@ type bindingStage struct {
 	requests     *plan.ShardQueue[chartRequest]       // by the chart's shard
 	chartUpdates *plan.ShardQueue[chartRequest]       // the decided requests that change a chart
 	verdicts     *plan.ShardQueue[verdict]            // by the patient's shard
-	blocked      *blockedCharts
-	group        *groupMembers // see newGroupMembers
-	split        *splitCharts
+	// changedCharts has the IDs of addChangedList, by the chart's shard.
+	changedCharts *plan.ShardQueue[string]
+	blocked       *blockedCharts
+	group         *groupMembers // see newGroupMembers
+	split         *splitCharts
 
 	stageMutex     sync.Mutex                     // guards the following
 	verdictShards  plan.ShardSet                  // those that have a verdict
@@ -84,6 +86,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		requests:         plan.NewShardQueue[chartRequest](r.plan.Options),
 		chartUpdates:     plan.NewShardQueue[chartRequest](r.plan.Options),
 		verdicts:         plan.NewShardQueue[verdict](r.plan.Options),
+		changedCharts:    plan.NewShardQueue[string](r.plan.Options),
 		blocked:          newBlockedCharts(slices.Sorted(maps.Keys(r.plan.Types))),
 		group:            r.newGroupMembers(),
 		split:            &splitCharts{chartIDs: map[fhir.SourcePatient][]string{}},
@@ -102,7 +105,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 }
 
 func (s *bindingStage) close() error {
-	return errors.Join(s.rows.Close(), s.requests.Close(), s.chartUpdates.Close(), s.verdicts.Close())
+	return errors.Join(s.rows.Close(), s.requests.Close(), s.chartUpdates.Close(), s.verdicts.Close(), s.changedCharts.Close())
 }
 
 // planBindings is decideBindings for an import, which may confirm and end bindings.
@@ -145,10 +148,16 @@ func (s *bindingStage) decideBindings(ctx context.Context, visit ledgerVisitor) 
 			}, cmp.Or(claimsErr, rowsErr)
 		})
 	})
-	if err = cmp.Or(err, s.plan.Claims.Close(), s.rows.Close()); err != nil {
+	if err != nil {
 		return err
 	}
 	s.needsFence = false
+	if !s.source.IsUndo {
+		err = s.compareUnnamedPatients(ctx)
+	}
+	if err = cmp.Or(err, s.plan.Claims.Close(), s.rows.Close(), s.changedCharts.Close()); err != nil {
+		return err
+	}
 	err = s.decideRequests(ctx)
 	s.plan.Shards.AddShards(s.verdictShards)
 	return cmp.Or(err, s.requests.Close())
@@ -214,10 +223,7 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 		}
 		base, isUnbound := s.computeBase(current), s.takeUnbindRequest(current)
 		s.addGroupClaim(current, base)
-		next := s.applyClaim(base, current)
-		// A client may have stored another person since the source's last Patient, which this export need not repeat.
-		comparesPerson := len(current.claim.Persons) > 0 || (current.claim.ChartID != "" && next.Person != nil)
-		if s.isRoutine(current, next) && !isUnbound && !comparesPerson {
+		if !s.needsRequests(current, s.applyClaim(base, current)) && !isUnbound {
 			continue
 		}
 		tasks = append(tasks, bulk.Task{Run: func(ctx context.Context) error {
@@ -225,6 +231,13 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 		}})
 	}
 	return runAndWait(ctx, submit, tasks)
+}
+
+// needsRequests reports whether the binding next may differ from the stored one, or the export needs its chart's person.
+func (s *bindingStage) needsRequests(current *patientCase, next identity.Binding) bool {
+	// A client may have stored another person since the source's last Patient, which this export need not repeat.
+	comparesPerson := len(current.claim.Persons) > 0 || (current.claim.ChartID != "" && next.Person != nil)
+	return comparesPerson || !s.isRoutine(current, next)
 }
 
 // isRoutine reports whether the chart has already admitted the patient with the binding next.
@@ -310,9 +323,10 @@ func (s *bindingStage) queueRequests(
 	}
 	if record.wasWritten {
 		request.Record = identity.ParsePatientRecord(record.value)
-		request.IsPatientLost = record.isLost
+		request.Record.IsEdited, request.IsPatientLost = record.isEdited, record.isLost
+		request.Record.AttributeReplacedEntry(s.getMemberID(request), next)
 	}
-	if s.isRoutine(current, next) && !request.Record.HasContradictingClientEntry(next.Person) {
+	if s.isRoutine(current, next) && !request.Record.MayHaveClientStranger(s.source.Name, next.Person) {
 		return nil
 	}
 	return s.addRequest(request)
@@ -348,6 +362,7 @@ func (s *bindingStage) addVerdict(next verdict) error {
 	shard := plan.GetPatientShard(next.Patient)
 	if next.State.IsBlocked() {
 		s.blocked.addCharts(next.State.ListCharts(), 0)
+		s.blocked.addPatient(next.Patient, next.State.ChartID == next.State.ClaimedChartID)
 	}
 	s.addShard(&s.verdictShards, shard)
 	if next.State.IsLeavingCharts() && !s.source.IsUndo {

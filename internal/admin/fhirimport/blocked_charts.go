@@ -29,10 +29,35 @@ type blockedCharts struct {
 	charts     map[uint64]typeSet             // by the hash of the ID; the changes that may concern any patient of the chart
 	patients   map[fhir.SourcePatient]typeSet // the changes that concern only one patient
 	hasSkipped bool                           // any of these sets is not empty
+	// isBound has each blocked patient, and is true if that is bound to the chart that it claims.
+	isBound map[fhir.SourcePatient]bool
 }
 
 func newBlockedCharts(types []string) *blockedCharts {
-	return &blockedCharts{types: types, charts: map[uint64]typeSet{}, patients: map[fhir.SourcePatient]typeSet{}}
+	return &blockedCharts{
+		types: types, charts: map[uint64]typeSet{}, patients: map[fhir.SourcePatient]typeSet{}, isBound: map[fhir.SourcePatient]bool{},
+	}
+}
+
+func (b *blockedCharts) addPatient(patient fhir.SourcePatient, isBound bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isBound[patient] = isBound
+}
+
+// HasPatients implements plan.BlockedLists.
+func (b *blockedCharts) HasPatients() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.isBound) > 0
+}
+
+// FindPatient implements plan.BlockedLists.
+func (b *blockedCharts) FindPatient(patient fhir.SourcePatient) (isBlocked, isBound bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isBound, isBlocked = b.isBound[patient]
+	return isBlocked, isBound
 }
 
 // addCharts blocks the charts with chartIDs, which miss changes of skippedTypes.

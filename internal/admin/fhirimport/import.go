@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/progress"
 )
 
@@ -242,6 +243,11 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 		needsVisit := ledger.NeedsVisit() || r.hasRestoredLists || isResolved
 		if err := r.plan.AddLedger(key, ledger); err != nil || !needsVisit {
 			return err
+		}
+		if !chart.IsPatientKey(key) { // A resolution of the Patient list may take the client's person back.
+			if err := r.bindings.addChangedList(key); err != nil {
+				return err
+			}
 		}
 		return r.plan.AddVisit(key)
 	})

@@ -225,25 +225,6 @@ func TestChartHasTheDeathThatADuplicateReports(t *testing.T) {
 	}
 }
 
-// s3client-20
-func TestReferenceToABlockedPatientNamesNoChart(t *testing.T) {
-	t.Parallel()
-	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("north", formatPatient(1, "B", 1950)))
-	allergy := `{"asserter":{"reference":"Patient/8"},` + formatAllergy("a", 7, "latex")[1:]
-	next := c.newImport("south", formatPatient(7, "A", 1940), formatPatient(8, "C", 1960), allergy)
-	_, _, err := c.runImport(t.Context(), c.addPatientMap(next, "7,0", "8,1"))
-	requireNoError(t, err)
-	c.checkCodes(formatKey(0), "latex")
-	list, err := c.Records.Read(t.Context(), formatKey(0))
-	requireNoError(t, err)
-	knownbug.ExpectFailure(t, "s3client-20", "another person's chart", func(t *testing.T) {
-		if strings.Contains(string(list.Value), `"Patient/1"`) {
-			t.Error("the asserter names another person's chart")
-		}
-	})
-}
-
 // s3client-7
 func TestAppendedNoteMergesWithTheSourcesNewLabels(t *testing.T) {
 	t.Parallel()

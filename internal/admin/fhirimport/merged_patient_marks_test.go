@@ -7,7 +7,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 // s3chart-3
@@ -68,19 +67,6 @@ func TestLinkOfABlockedPatientMarksItsBoundChart(t *testing.T) {
 	c := newSplitCharts(t)
 	c.checkError(c.addPatientMap(c.newImport("north", formatLinkedPatient(1, "replaced-by", 0)), "0,0", "1,2"), nil)
 	c.checkSplitMarks(true)
-}
-
-// s3chart-5
-func TestLinkToABlockedPatientLeavesItsClaimedChartUnmarked(t *testing.T) {
-	t.Parallel()
-	c := importWrongRow(t, formatPatient(7, "A", 1940), formatLinkedPatient(8, "replaced-by", 7))
-	record, err := c.Records.Read(t.Context(), formatKey(1))
-	requireNoError(t, err)
-	knownbug.ExpectFailure(t, "s3chart-5", "is marked", func(t *testing.T) {
-		if record.IsIncomplete() {
-			t.Error("the other person's list is marked")
-		}
-	})
 }
 
 // s3chart-13

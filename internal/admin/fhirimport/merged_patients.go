@@ -74,9 +74,9 @@ func (r *importRun) visitMergedCharts(
 	ctx context.Context, conflict merge.Conflict, visit func(chartID string, linking fhir.SourcePatient) error,
 ) error {
 	var chartIDs []string
-	addBoundCharts := func(patient fhir.SourcePatient, listCharts func(identity.State) []string) error {
+	addBoundCharts := func(patient fhir.SourcePatient) error {
 		shard, _, err := bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, plan.GetPatientShard(patient)))
-		chartIDs = append(chartIDs, listCharts(shard.Bindings[patient].State)...)
+		chartIDs = append(chartIDs, shard.Bindings[patient].ListHeldCharts()...)
 		return err
 	}
 	if conflict.ListLinks() == nil {
@@ -85,7 +85,7 @@ func (r *importRun) visitMergedCharts(
 	linking := fhir.HashPatientID(fhir.Reference{Name: fhir.Name(conflict.Resource)}.GetID())
 	claimedChartID := chart.ParsePatientID(conflict.Key)
 	members, err := r.readMembers(ctx, claimedChartID)
-	if err = cmp.Or(err, addBoundCharts(linking, identity.State.ListHeldCharts)); err != nil {
+	if err = cmp.Or(err, addBoundCharts(linking)); err != nil {
 		return err
 	}
 	linkingID := identity.MemberID{Source: r.source.Name, Patient: linking}
@@ -97,7 +97,7 @@ func (r *importRun) visitMergedCharts(
 	for _, reference := range conflict.ListLinks() {
 		chartIDs = append(chartIDs, fhir.ParseChartReference(reference, baseURL))
 		if sourceID := fhir.ParseUnmappedPatient(reference, r.source.Name); sourceID != "" {
-			if err := addBoundCharts(fhir.HashPatientID(sourceID), identity.State.ListCharts); err != nil {
+			if err := addBoundCharts(fhir.HashPatientID(sourceID)); err != nil {
 				return err
 			}
 		}
@@ -106,7 +106,7 @@ func (r *importRun) visitMergedCharts(
 		members, err := r.readMembers(ctx, chartID)
 		for _, member := range members {
 			if err == nil && member.IsFormer && member.Source == r.source.Name {
-				err = addBoundCharts(member.Patient, identity.State.ListHeldCharts)
+				err = addBoundCharts(member.Patient)
 			}
 		}
 		if err != nil {

@@ -76,28 +76,34 @@ func (m *PatientMap) formatKeys(patients []Reference, resourceType string) (keys
 }
 
 // rewriteIDs returns text, which is valid JSON, with the cluster's IDs in its references to the
-// patients of the server at baseURL, and in its own id if isPatient.
-func (m *PatientMap) rewriteIDs(text []byte, source, baseURL string, isPatient bool) []byte {
-	return ReplaceStrings(text, func(pointer jsontext.Pointer, value string) string {
+// patients of the server at baseURL, and in its own id if isPatient. mappedIDs has the source's ID of each reference
+// that now names a chart, in the order of text.
+func (m *PatientMap) rewriteIDs(text []byte, source, baseURL string, isPatient bool) (rewritten []byte, mappedIDs []string) {
+	rewritten = ReplaceStrings(text, func(pointer jsontext.Pointer, value string) string {
 		switch {
 		case pointer.LastToken() == "reference":
-			return m.rewriteReference(value, source, baseURL)
+			reference, mappedID := m.rewriteReference(value, source, baseURL)
+			if mappedID != "" {
+				mappedIDs = append(mappedIDs, mappedID)
+			}
+			return reference
 		case pointer == "/id" && isPatient:
 			return m.GetPatientID(HashPatientID(value))
 		}
 		return value
 	})
+	return rewritten, mappedIDs
 }
 
 // rewriteReference gives a reference to an unmapped patient another base URL, because
 // its ID may belong to another person in the cluster.
-func (m *PatientMap) rewriteReference(text, source, baseURL string) string {
+func (m *PatientMap) rewriteReference(text, source, baseURL string) (reference, mappedID string) {
 	target := ParseReference(text)
 	if !target.isPatient() || target.BaseURL != "" && target.BaseURL != baseURL {
-		return text
+		return text, ""
 	}
 	if id := m.GetPatientID(HashPatientID(target.GetID())); id != "" {
-		return patientType + "/" + id
+		return patientType + "/" + id, target.GetID()
 	}
-	return FormatFullURL(source, unmappedSegment+"/"+target.Name)
+	return FormatUnmappedPatient(source, target.GetID()), ""
 }

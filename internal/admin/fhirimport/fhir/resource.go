@@ -110,6 +110,9 @@ type Resource struct {
 	// MayHaveOtherPatients means that Keys may lack a participant, so the resource is no reason to remove an entry.
 	MayHaveOtherPatients bool
 	Patients             []string // for each of Keys, the source's ID of the patient that puts the resource there
+	// MappedPatients has the source's ID for each reference of Text that a patient map has given a chart, in their order.
+	// It is nil if all of them name the resource's only patient.
+	MappedPatients []string
 
 	inputHash uint64   // of the content before any reference was rewritten
 	baseURLs  []string // of the references that import follows; empty for a relative one
@@ -216,7 +219,11 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 	isRewritten = resource.rewriteDrugs(options.BaseURL) || isRewritten
 	if options.PatientMap != nil && len(patients) > 0 {
 		isPatient := resourceType == patientType
-		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, cmp.Or(options.BaseURL, patients[0].BaseURL), isPatient)
+		baseURL := cmp.Or(options.BaseURL, patients[0].BaseURL)
+		resource.Text, resource.MappedPatients = options.PatientMap.rewriteIDs(resource.Text, options.Source, baseURL, isPatient)
+		if len(patients) == 1 && namesOnly(resource.MappedPatients, patients[0].GetID()) {
+			resource.MappedPatients = nil
+		}
 		isRewritten = true
 	}
 	if isRewritten {

@@ -13,6 +13,7 @@ import (
 type PatientRecord struct {
 	// WasWritten is true also of a deleted or unreadable record, which may have described somebody.
 	WasWritten bool
+	IsEdited   bool // a client has written the record; ParsePatientRecord does not set it
 	Entries    []ListedPerson
 }
 
@@ -47,16 +48,6 @@ func parseMemberID(entry *fhir.Entry) MemberID {
 	}
 	sourceID := strings.TrimPrefix(entry.GetSourceURL(), fhir.FormatFullURL(source, "Patient/"))
 	return MemberID{Source: source, Patient: fhir.HashPatientID(sourceID)}
-}
-
-// HasContradictingClientEntry reports whether a client has added a Patient that contradicts person, which may be nil.
-func (r PatientRecord) HasContradictingClientEntry(person *Person) bool {
-	for _, entry := range r.Entries {
-		if entry.Source == "" && person != nil && entry.Person.Contradicts(*person) {
-			return true
-		}
-	}
-	return false
 }
 
 // Contradicts reports whether two Patient records are about different persons.

@@ -25,6 +25,10 @@ type BlockedLists interface {
 	// SkipChange is called for each resource of the export that would otherwise be merged into that list.
 	// patient is the only one whom the change concerns, or 0.
 	SkipChange(key string, patient fhir.SourcePatient)
+	// HasPatients reports whether any patient is blocked.
+	HasPatients() bool
+	// FindPatient reports whether patient is blocked, and if so, whether it is bound to the chart that it claims.
+	FindPatient(patient fhir.SourcePatient) (isBlocked, isBound bool)
 }
 
 // Comparison is what the ledgers show about an export, before any list is read.

@@ -42,7 +42,7 @@ type item struct {
 	flags itemFlags
 	state order.SourceState
 	owner fhir.SourcePatient // of a line of the export, the hash of the source's ID of its first patient
-	keys  []string
+	keys  []string           // in a list's item of a line, fhir.Resource.MappedPatients instead
 	text  []byte
 }
 

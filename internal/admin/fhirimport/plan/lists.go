@@ -40,7 +40,7 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 		}
 	}
 	return p.visitLists(ctx, addItem, func(list List) error {
-		list.Checks.StatedLinks = p.statedLinks[list.Key]
+		list.Checks.StatedLinks = p.listStatedLinks(list.Key)
 		if isBlocked {
 			checks := merge.Checks{StatedLinks: list.Checks.StatedLinks}
 			return visit(List{Key: list.Key, Changes: list.Changes, Departures: list.Departures, Checks: checks})
@@ -143,6 +143,7 @@ func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 		change.State.Patient, change.State.SameAs = next.state.Patient, next.state.SameAs
 		if !list.Checks.IsOversized {
 			change.Text = next.text
+			p.unmapBlockedPatients(change, next)
 		}
 	}
 }

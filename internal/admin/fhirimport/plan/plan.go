@@ -84,8 +84,8 @@ type Plan struct {
 	fileTimes         map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
 	comparison        Comparison
 	hasPatientRemoval atomic.Bool
-	linkedPatientKeys sync.Map                          // see IsLinkedPatient
-	statedLinks       map[string]map[fhir.Name][]string // by key; see merge.Checks
+	linkedPatientKeys sync.Map                // see IsLinkedPatient
+	statedLinks       map[string][]statedLink // by key
 }
 
 // NewPlan returns a Plan without an export. The caller must close it.
@@ -96,7 +96,7 @@ func NewPlan(options Options) *Plan {
 		ExportedTypes:  map[string]bool{},
 		Options:        options,
 		fileTimes:      map[string]int64{},
-		statedLinks:    map[string]map[fhir.Name][]string{},
+		statedLinks:    map[string][]statedLink{},
 		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
 		SamplePatients: map[string][]byte{},
 		CompleteTypes:  map[string]bool{},
@@ -239,7 +239,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		if len(p.SampleKeys) < maxSamplePatientCount && !slices.Contains(p.SampleKeys, key) {
 			p.SampleKeys = append(p.SampleKeys, key)
 		}
-		listed := item{kind: kindResource, state: state, text: resource.Text}
+		listed := item{kind: kindResource, state: state, keys: resource.MappedPatients, text: resource.Text}
 		listed.state.Patient = p.Options.PatientMap.GetSourcePatient(resource.Patients[index])
 		listed.state.SameAs = p.Options.PatientMap.GetSameAs(listed.state.Patient)
 		if err := p.addToList(key, resource.Name, listed, resource.Position); err != nil {
