@@ -8,7 +8,7 @@
 
 - The plan takes the links from the export's lines, before anything decides whether a list takes them. A redacted, blocked, outdated or `same_as` `Patient` therefore counts.
 - `checkMergedPatients` carries each open conflict into the next ledger. An accepted one ends with its link, so that a second merge is a new conflict, and covers the links that remain.
-- A link to a patient that the map lacks leads to that patient's bound chart. A chart without a patient is marked too, because any writer may add one.
+- A link to a patient that the map lacks, or whose claim is blocked, leads to that patient's bound chart. A chart without a patient is marked too, because any writer may add one.
 - The chart under which the conflict is stored is marked only if it has admitted the patient with the link. That patient's bound chart always is.
 - A link names the chart that its patient had then. So the present charts of both charts' former patients are marked too.
 - The marks precede the merges of an import or an undo. They are in the `MarkedKeys` of the source's patient in that chart, or else of the patient that has the link. So they are [tracked after a restore](untracked-marks.md), and no format changes.

@@ -92,5 +92,5 @@ No second reader has checked the two copies.
 - **Transport:** A spooled request that waits for the queue holds its frame outside every budget. A frozen file system blocks a connection's reader in the spool.
 - **Erasure:** `recover --accept-data-loss` beside a stopped agent may have the hole of s3move-3; a damaged list of erasures during a suspension; a power loss during an archive's flush; repeating erasures one at a time can double the list.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
-  A client that edits an imported `Patient` into another person causes no conflict. An allergy whose new version has a contained patient is removed with exit code 0.
+  An allergy whose new version has a contained patient is removed with exit code 0.
   `appendReachableMedications` is quadratic in a chain of ingredients.

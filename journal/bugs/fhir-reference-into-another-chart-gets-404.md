@@ -9,5 +9,6 @@
   Import would have to store the target's chart with each reference, and rewrite it whenever the target arrives or moves.
 - **Rejected:** A search could read the chart's lists of the referenced types, and serve the source's URL for a target that they lack. That adds a read and an audit entry for each type,
   and makes a resource's served form depend on the token's scope, which an update's comparison relies on. Answering every unknown ID with another status than 404 would misreport each removed resource.
+  Import could serve the source's URL for a target that its ledgers have in another chart. But a target can arrive or move after its reference, and no record leads from a target to its references.
 - **Tests:** `TestReferenceToAnEntryThatTheListLacksKeepsItsSourcesURL` in internal/fhirapi. `TestReferenceToAnotherTypeInAnotherChartIsNotAbsent` is expected to fail.
 - **Cost:** A reference to a removed resource of the same type is served with its source's URL too.
