@@ -10,7 +10,8 @@ import (
 
 // formatAssertedAllergy returns an allergy of patient 7 that names two further patients.
 func formatAssertedAllergy(asserterID, recorderID string) string {
-	members := `{"asserter":{"reference":"Patient/` + asserterID + `"},"recorder":{"reference":"Patient/` + recorderID + `"},`
+	members := `{"meta":{"versionId":"3"},` +
+		`"asserter":{"reference":"Patient/` + asserterID + `"},"recorder":{"reference":"Patient/` + recorderID + `"},`
 	return members + formatAllergy("a", 7, "latex")[1:]
 }
 
@@ -66,6 +67,20 @@ func TestReferenceToAReusedIDNamesNoChart(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatPatient(7, "A", 1940), formatPatient(1, "B", 1950)))
 	c.checkConflicts(c.newImport("north", formatPatient(1, "C", 1960), formatAssertedAllergy("1", "7")), identityReason)
 	c.checkText(formatKey(7), `"Patient/1"`, false)
+}
+
+// s3client-20
+func TestReferenceRegainsItsChartInTheFirstExportAfterTheBlock(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	newExport := func(birthYear int) testImport {
+		return c.newImport("north", formatPatient(7, "A", 1940), formatPatient(1, "B", birthYear), formatAssertedAllergy("1", "7"))
+	}
+	c.checkConflicts(newExport(1950))
+	conflicts := c.checkConflicts(newExport(1951), identityReason)
+	c.checkConflicts(newExport(1951).markComplete().resolveConflicts(merge.ConfirmIdentity, conflicts...))
+	c.checkText(formatKey(7), `"Patient/1"`, true)
+	c.checkMark(formatKey(7), false)
 }
 
 // s3client-20: the first import has nothing that could show the wrong row.
