@@ -33,7 +33,7 @@ func (s *bindingStage) compareUnnamedPatients(ctx context.Context) error {
 		return err
 	}
 	patients, shards := plan.NewShardQueue[fhir.SourcePatient](s.plan.Options), plan.ShardSet{}
-	defer patients.Close() //nolint:errcheck // it only deletes temporary files
+	defer patients.Close()
 	err := s.visitChangedMembers(ctx, func(patient fhir.SourcePatient) error {
 		s.addShard(&shards, plan.GetPatientShard(patient))
 		return patients.Add(plan.GetPatientShard(patient), patient)
