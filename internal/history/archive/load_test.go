@@ -50,6 +50,15 @@ func encodeLoadValue(version wire.Version) []byte {
 	return binary.BigEndian.AppendUint64(nil, version.Counter)
 }
 
+func (g *testGroup) writeLoadVersion(counter uint64) versionID {
+	record := wire.RecordID{byte(counter)}
+	version := wire.Version{Counter: counter + 1, UnixNano: time.Now().UnixNano()}
+	version.Digest = sha256.Sum256(encodeLoadValue(version))
+	g.sendRequest(allMembers, wire.Request{Kind: wire.KindStore, Record: record, Version: version, IsOriginal: true})
+	g.sendRequest(allMembers, wire.Request{Kind: wire.KindCommit, Record: record, Version: version})
+	return versionID{record, version}
+}
+
 func (g loadGroup) Call(ctx context.Context, server cluster.Server, request *wire.Request) (*wire.Reply, error) {
 	index, _ := g.clusterMap.FindServer(server.ID)
 	isFaulty, isFetch := index < g.faultyCount, request.Kind == wire.KindFetch
@@ -91,12 +100,7 @@ func (g loadGroup) countMissingValues() (missingCount int) {
 	time.Sleep(2 * time.Second) // The archive counts a journal's entries after its first read.
 	var written []versionID
 	for counter := range uint64(loadWritesPerSecond * loadDuration.Seconds()) {
-		record := wire.RecordID{byte(counter)}
-		version := wire.Version{Counter: counter + 1, UnixNano: time.Now().UnixNano()}
-		version.Digest = sha256.Sum256(encodeLoadValue(version))
-		g.sendRequest(allMembers, wire.Request{Kind: wire.KindStore, Record: record, Version: version, IsOriginal: true})
-		g.sendRequest(allMembers, wire.Request{Kind: wire.KindCommit, Record: record, Version: version})
-		written = append(written, versionID{record, version})
+		written = append(written, g.writeLoadVersion(counter))
 		for _, server := range g.clusterMap.Servers[:g.faultyCount] {
 			if g.denialDelay > 0 {
 				opened.fetchDelays.recordDelay(server.ID, 0, true)
