@@ -8,4 +8,4 @@
 - **Test:** `TestAbandonedWriteIsNotRepeatedInALaterBallot`, `TestPatchIsAnnouncedForEachValueUntilItsCallerGivesUp` and `TestBatchHasOnlyVouchedAndUndecidedPatches` in internal/protocol/proposer. Both reproductions pass.
 - **Cost:** A waiting patch sends one more request for each value that it waits through. In the simulator, 200 patches take 0.20 s instead of 0.16 s.
 - **Rejected:** Using only the announcements that arrive with a ballot's promises would leave a delayed Ticket request as a second route. Giving each announcement its caller's deadline would need synchronized clocks, and would miss a cancellation.
-- **Remaining:** A failed patch and a later one can name the same value, and so share a batch. Their callers' clocks order them. Excluding that would need a fence between any two patches, which is the end of batching.
+- **Remaining:** A failed patch and a later one can name the same value, and so share a batch. Their callers' clocks ordered them until release 0.7.0, which [takes the servers'](client-clocks-expire-and-order-requests.md). Excluding a shared batch would need a fence between any two patches, which is the end of batching.

@@ -1,6 +1,6 @@
 # An archive kept an erased patient's ID after an undone import
 
-- **ID:** 0.6 archive-14. **Status:** fixed.
+- **ID:** 0.6 archive-14, which is one half of erase-1. The other is 0.6 archive-13. **Status:** fixed.
 - **Found by:** a model-run tester of archives.
 - **Symptom:** After two imports were undone and their patient erased, an archived ledger record still had the patient's ID.
 - **Cause:** The erasure found only the ledger records of current bindings.

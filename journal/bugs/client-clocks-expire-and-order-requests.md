@@ -1,6 +1,6 @@
 # A client's wall clock expires request IDs and orders patches
 
-- **ID:** 0.6 core-1, 0.6 core-2, 0.6 core-6, 0.6 core-10. **Promises:** C6, C8, C9, P1, RQ4, F4. **Status:** fixed.
+- **ID:** 0.6 core-1, 0.6 core-2, 0.6 core-6, 0.6 core-10, 0.6 listed-6. **Promises:** C6, C8, C9, P1, RQ4, F4. **Status:** fixed.
 - **Found by:** a model-run tester of the core.
 - **Symptom:** With one gateway 16 minutes off, a repeated PUT erased four edits, and other clients' patches ended with an unknown outcome. A clock a year ahead filled a record's table for a year. With one 2 s behind, a failed patch erased a later acknowledged one.
 - **Cause:** Each writer dated and expired the table's entries by its own clock, and ordered a batch by its callers' clocks.

@@ -1,6 +1,6 @@
 # The documents contradicted each other, and cited a test that no longer existed
 
-- **ID:** KB43. **Promises:** D1 to D15. **Status:** partly fixed.
+- **ID:** KB43, and 0.6 listed-28, whose statements [are corrected](../contradictions-0.6.md). **Promises:** D1 to D15. **Status:** partly fixed.
 - **Found by:** a model that listed the documents' promises.
 - **Symptom:** Fifteen pairs of statements disagreed, and docs/guarantees.md cited a renamed test.
 - **Cause:** A change updated one page and not the summaries on others.

@@ -1,6 +1,6 @@
 # A repeated FHIR create added an order twice, or dropped one
 
-- **IDs:** 0.6 user-12, 0.6 reports-4. **Promises:** FH1, FH11. **Status:** fixed.
+- **IDs:** 0.6 user-12 = 0.6 listed-4, 0.6 reports-4. **Promises:** FH1, FH11. **Status:** fixed.
 - **Found by:** model-run testers who followed the manual, and who read public bug reports.
 - **Symptom:** `@medplum/core` repeated a create after a 502, and the chart had two morphine orders. With an unencoded `+` in `If-None-Exist`, three copies added three orders. The order `4711,2` got 200 with the order `4711`.
 - **Cause:** A create without a request ID drew a random one. Nothing compared a conditional create's resource with its own search.
