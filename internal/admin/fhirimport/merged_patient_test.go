@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/slowtest"
 )
 
 const patientMerged = merge.ReasonPatientMerged
@@ -32,11 +33,22 @@ func newSplitCharts(t *testing.T) *testCluster {
 // s1client-merge
 func TestSurvivorOfAnOpenPatientMergeHasNoEmptyList(t *testing.T) {
 	t.Parallel()
+	checkKilledMerges(t, (*testCluster).killAfterDistinctWrites)
+}
+
+// This test also kills between the marks of the other types, which takes minutes under the race detector.
+func TestPatientMergeIsKilledAtEveryWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	checkKilledMerges(t, (*testCluster).killAfterWrites)
+}
+
+func checkKilledMerges(t *testing.T, killImport func(c *testCluster, next testImport, writeCount int) bool) {
 	for _, linked := range []string{formatLinkedPatient(0, "replaces", 1), formatLinkedPatient(1, "replaced-by", 0)} {
 		for writeCount, isKilled := 0, true; isKilled; writeCount++ {
 			c := newSplitCharts(t)
 			next := c.newImport("north", linked)
-			isKilled = c.killAfterDistinctWrites(next, writeCount)
+			isKilled = killImport(c, next, writeCount)
 			if c.hasLinkedPatient(0) || c.hasLinkedPatient(1) {
 				c.checkMark(formatKey(0), true)
 			}
