@@ -563,13 +563,13 @@ A further model-run reader, which wrote none of the tests concerned, tried the s
 
 ### Still weaker
 
-| Test | What is missing |
-|---|---|
-| Import's fuzzer (listed-47) | It is a tester's script outside the repository, and still exempts blocked charts. CI has that check: at each export, `TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts` requires the same entries in a blocked patient's bound and claimed charts. It does not compare their marks. |
-| `fault-onset` and `overload-queue` (listed-43) | They are no weaker, but [miss their limits in some runs](bugs/overload-scenarios-miss-their-limits.md). |
+None of listed-43 to listed-48 is. `fault-onset` and `overload-queue` (listed-43) are as strict as before, but [miss their limits in some runs](bugs/overload-scenarios-miss-their-limits.md).
 
-Two rows have left this table:
+Three entries have left this section:
 
+- Import's fuzzer (listed-47) was a tester's script outside the repository, and the form that exempted blocked charts was not kept. `TestImportChangesNoEntryOfABlockedChart` now makes the omitted check through the commands, beside two liars.
+  After a rename or a changed map, an incremental and a complete export must leave the entries of the bound and the claimed chart byte for byte, mark exactly the bound chart's lists apart from its `Patient`, and update another patient.
+  The sequences are fixed. Random ones have only the operator's model, which compares the entries and not the marks.
 - slow-link-2 (listed-48) is fixed, and its test passes at the original limit of 9 s.
 - `killAfterWrites` (listed-47) runs in CI with one worker and, in `TestImportsWithSeveralWorkersAreKilledAtEveryWrite`, with up to 16.
   Every schedule leaves a state that a real kill can leave, and no assertion depends on the order of the workers' writes. So a failure is a bug, although it may not repeat.
@@ -634,7 +634,7 @@ The author of the first change read the other two, and a later reader the first.
 ## Changes since 5085f192
 
 A further model-run reader, which wrote none of these changes, read every changed or deleted test and helper, also those that were added in this range, the harness and `.ci/run`. No scenario file changed.
-A verdict rests on reading unless it names a run. Nobody else has read this reader's own restorations, which only add checks.
+A verdict rests on reading unless it names a run. [Another reader](#the-last-readers-restorations) has confirmed this reader's own restorations.
 
 ### The simulator, the protocol and CI
 
@@ -671,7 +671,7 @@ A verdict rests on reading unless it names a run. Nobody else has read this read
 | `TestRestoreAfterLostDisksFinishesWithoutAnArchive` | It is an expected failure again, and no longer checks that the lock is released. | **Weaker, and left.** The fix of s3ops-6 caused s3move-3, and was undone. A new test requires the suspension, the deleted value and the request for `erase repeat`. |
 | The erasure's model | It dates its blind writes, as a client does. | Accepted. No assertion or seed changed. |
 | The tests of a merge's marks | Only a resolution ends them, and they cover both charts. One test was deleted, and two lost `checkExported(true)`. | Accepted. The former expectations were the bugs. `TestEveryStatedLinkMarksBothChartsUntilItIsResolved` requires the opposite, and the end by a resolution. |
-| `TestSurvivorOfAnOpenPatientMergeHasNoEmptyList` | It does not kill between the marks of types that clients cannot write. | **Slightly narrower, and left.** It checks only the allergies and the Patients, and each of their writes is still a point of a kill. |
+| `TestSurvivorOfAnOpenPatientMergeHasNoEmptyList` | It does not kill between the marks of types that clients cannot write. | **Slightly narrower. Restored** as `TestPatientMergeIsKilledAtEveryWrite`, which has the same assertions and passes. The narrower form stays for the race detector. |
 | The expected failures of s2chart-4 and user-16 | Two have one successor, and the one about `ImportedAt` went with that field. | As strict |
 | `TestNoRouteExceedsAScope` | A FHIR read may ask whether the chart of an allowed key has a Patient. | Accepted. The manual says so, and any other key still fails the test. |
 | `TestConditionalCreate`; the case "later rewrite" of `revert`; `TestListingOfAnErasedChartIsIncomplete` | No mark before the matches; a base; a more exact store | As strict. The marked list has its own test. |
@@ -685,6 +685,19 @@ A verdict rests on reading unless it names a run. Nobody else has read this read
 | The models' narrowed allowances (08644adb) | Confirmed. `restoreOverlappingBackup` takes the product's evidence of a change of person, but a missed one would fail the comparison of the charts. |
 | The test of s2import-6 (4a0a5496), and the successors in fee106b8 | Confirmed, with [the verdicts above](#after-that-range) |
 | `runBeforeWrite` (5085f192) | As strict. The step still runs once, and now also if two workers reach the key together. The hook stays installed, and only passes later writes on. |
+
+### The last reader's restorations
+
+A model-run reader that wrote none of them read 0dcabbb2, 23fe6b90 and 5d1592b3, and the changed tests of 5f49820f, 05d1cbb1, 0fcdc691 and ffebf1bc. The verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| The tests of s2import-2, s2import-7, s3chart-9 and s3chart-12 | Confirmed. Each lost a condition, and keeps its check. |
+| `TestExportOfAnotherSelectionClosesNoGap`, and its new companion | Confirmed. The refusal is exact, and the companion requires the accepted increment and both entries. |
+| `replaceAndRecover`; the six illegal histories of checker-3 | Confirmed. Both only add checks. |
+| The slow editor's seeds; the kills with 16 workers | Confirmed. The one-worker runs remain. |
+| The expected failures of s3move-1, s3move-2, s3move-5 and s3late-1 | They are ordinary tests. The first two are stricter: they had accepted any error, and now need one that names the key. |
+| The tests of s3ops-5 and s3ops-6 | The verdicts above are right. Each strict assertion remains as an expected failure, apart from the release of the lock in s3ops-6, which a suspended restore cannot reach. |
 
 ## What the simulator still allows
 
@@ -703,4 +716,4 @@ No seed ends in an excused stall, and `settle` and `recover` get nothing from th
 
 | Test | Change | Verdict of a model-run second reader |
 |---|---|---|
-| `TestRunningArchiveLosesNoValueUnderLoad` | It runs only without the detector, [whose runtime it can crash](dependable-ci.md#runs). | Accepted, and **weaker for data races**: no other test of its package calls `Archive.Run` directly. A variant outside synctest would restore that. Its assertion is unchanged. |
+| `TestRunningArchiveLosesNoValueUnderLoad` | It runs only without the detector, [whose runtime it can crash](dependable-ci.md#runs). | **Weaker for data races. Restored** by `TestRunningArchiveStoresEveryValueInRealTime`, which runs `Archive.Run` under the detector beside silent and denying liars and refused maps. Its servers keep every value, so it needs no speed. The deadline of 5 s for a value is checked only in virtual time. |

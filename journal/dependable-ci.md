@@ -50,6 +50,6 @@ The fourth had timeouts in `TestGatewayMemoryIsBounded` and two tests of repeate
 The three tests then ran alternately with 5085f192, three times each at a load average of about 50. All passed, and each took less time with the newer code. CPU starvation is inferred from that.
 
 The fifth was a SIGSEGV in the detector's own `SlotLock`, while a synctest bubble ran its timers. One of ten further processes ended in a failed internal check of the detector, and the others reached a timeout of 100 s without a report.
-In Go 1.26.8 all timers of a bubble share one context of the detector, which a `select` and the bubble's root can use at once. That interleaving is inferred from the source. The test now runs only without the detector.
+In Go 1.26.8 all timers of a bubble share one context of the detector, which a `select` and the bubble's root can use at once. That interleaving is inferred from the source. The test now runs only without the detector, which gets the same tasks from `TestRunningArchiveStoresEveryValueInRealTime`.
 
 CI has no `promtool`. With Debian's, version 2.42, `alerts_test.yml` passed at d8e55802.
