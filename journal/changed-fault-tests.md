@@ -697,6 +697,7 @@ A model-run reader that wrote none of them read 0dcabbb2, 23fe6b90 and 5d1592b3,
 | `replaceAndRecover`; the six illegal histories of checker-3 | Confirmed. Both only add checks. |
 | The slow editor's seeds; the kills with 16 workers | Confirmed. The one-worker runs remain. |
 | The expected failures of s3move-1, s3move-2, s3move-5 and s3late-1 | They are ordinary tests. The first two are stricter: they had accepted any error, and now need one that names the key. |
+| `TestMembershipChangeLetsNoClockExpireARequest` | Its former form is wrong today. It required an expiry that only runs of another epoch could prove, and the new case shows that those can expire a request early. |
 | The tests of s3ops-5 and s3ops-6 | The verdicts above are right. Each strict assertion remains as an expected failure, apart from the release of the lock in s3ops-6, which a suspended restore cannot reach. |
 
 ## What the simulator still allows
