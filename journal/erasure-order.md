@@ -10,5 +10,6 @@ That was wrong wherever two histories meet: in two clusters during a move, and o
 | Until a suspension ends, survivors are compared with the tombstone from before it, and its repetition counts as no newer. | `getOriginalTombstone`, `writeTombstone` | [s3ops-8](bugs/returned-disk-serves-an-erased-value.md) |
 | A higher version alone does not prove that a blind write has followed a tombstone. | `findStaleKeys` | [s3ops-5](bugs/settle-returns-an-erased-failed-write.md) |
 | No suspension waits for a write that cannot fit. The same rule for archives [was wrong](bugs/archives-serve-returned-erased-values.md). | `shareErasures` | [s3ops-2](bugs/full-erasure-list-blocks-restore.md) |
+| A suspension ends without an archive only if clients then refuse that archive's values. That holds in a new cluster, whose first finished erasure changes the digest. | `deferSilentArchives` | [recover-archives](bugs/recover-leaves-an-erased-value-in-a-stopped-archive.md), [s3move-4](bugs/stopped-agent-keeps-a-new-cluster-suspended.md) |
 
 An error that satisfies `NeedsOperator` gives exit code 1, but ends the suspension, because no repetition of the restore could remove it.

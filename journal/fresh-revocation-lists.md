@@ -5,7 +5,7 @@
 **Rule.** Before an archive answers a request, and before a client's first operation, it exchanges lists with one group and waits for x answers.
 A successful `cert revoke` has reached every valid server, and a quarantine a write quorum of each group. So x answers include a correct one with the list. `internal/coordinator/revocations.go` has both uses.
 
-An archive asks a group that has just answered it, and refuses without those answers. `cert revoke` fails if x members of a group are revoked, because they could supply them.
+An archive asks a group that has just answered it, and refuses without those answers. It counts [only active servers](bugs/archive-trusts-the-lists-of-wiped-servers.md). `cert revoke` fails if x members of a group are revoked, because they could supply them.
 A client waits for half of its timeout, and then starts the operation, which retries and reports the better error. Such an operation succeeds only if a refresh follows it, and brings no new list.
 
 **What failed.** The first version let that operation vote with the old list, on the assumption that it would fail too. A tester ended an outage in between, and got a forgery in 36 of 36 reads (s1access-4).

@@ -256,15 +256,23 @@ func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarg
 		return err
 	}
 	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}
-	err = membership.Apply(a, membership.Options{
+	options := membership.Options{
 		Target: target, SigningKey: authority.Key(), StoppedIDs: stoppedIDs, ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents,
 		Agents: a.configuration.RepairAgents, PollCopyJob: a.PollCopyJob, StateDirectory: a.configuration.StateDirectory,
-	})
+	}
+	var revokedClients []provision.Certificate
+	if len(plan.RemovedSites.ListSitesThatLoseClients()) > 0 {
+		options.PrepareClosing = func() (err error) {
+			revokedClients, err = issuer.RevokeRemovedClients(a.command.Context(), plan.RemovedSites, defaultTimeout)
+			return err
+		}
+	}
+	err = membership.Apply(a, options)
 	printer.Close()
 	if err != nil && !errors.Is(err, membership.ErrFaultyMembers) {
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}
-	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites)); err != nil {
+	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites, revokedClients)); err != nil {
 		return err
 	}
 	return waitUntilServing(a.command, serviceTimeout)
@@ -296,7 +304,7 @@ func (a *administration) planChange(target []cluster.Server) (plan changePlan, i
 	return plan, issuer, err
 }
 
-func (a *administration) revokeRemovedSites(issuer *provision.Issuer, removal provision.SiteRemoval) error {
+func (a *administration) revokeRemovedSites(issuer *provision.Issuer, removal provision.SiteRemoval, revokedClients []provision.Certificate) error {
 	sites := removal.ListSitesThatLoseClients()
 	if len(sites) == 0 {
 		return nil
@@ -305,6 +313,7 @@ func (a *administration) revokeRemovedSites(issuer *provision.Issuer, removal pr
 	if err != nil {
 		return fmt.Errorf("the revocation of the removed sites %q is incomplete; run the command again: %w", sites, err)
 	}
+	report.Revoked = append(revokedClients, report.Revoked...)
 	return errors.Join(printRevocationReport(a.command.OutOrStdout(), report), checkSiteCoverage(report))
 }
 

@@ -23,7 +23,29 @@ import (
 func (c *Coordinator) RefreshRevocations(ctx context.Context) error {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	return c.refreshRevocationsFrom(ctx, c.selectResponsiveGroup())
+	return c.refreshRevocationsFrom(ctx, c.selectResponsiveGroup(), c.startExchangeIfActive)
+}
+
+// exchangeStarter has the signature of startGatedExchange.
+type exchangeStarter func(server cluster.Server, downloadTimeout time.Duration, isNeeded func() bool, recordAnswer func(*wire.Reply, error))
+
+// startExchangeIfActive is startGatedExchange for a caller without an operation, which would exclude the servers that
+// may have lost their lists with their disks. An agent activates a server only after it has given it the list.
+func (c *Coordinator) startExchangeIfActive(
+	server cluster.Server, downloadTimeout time.Duration, isNeeded func() bool, recordAnswer func(*wire.Reply, error),
+) {
+	c.Engine.Call(server, &wire.Request{Kind: wire.KindStatus, Map: c.Map().ID()}, isNeeded, func(reply *wire.Reply, err error) {
+		switch {
+		case err != nil:
+			recordAnswer(nil, err)
+		case reply.Control == nil || reply.Control.Server.ActiveCount == 0:
+			recordAnswer(nil, fmt.Errorf("server %s is not active", server.ID))
+		case reply.Map == c.Map().ID() && reply.Control.RevocationVersion == c.options.Store.Revocations().GetVersion():
+			recordAnswer(reply, nil)
+		default:
+			c.StartTask(func(context.Context) { c.startGatedExchange(server, downloadTimeout, isNeeded, recordAnswer) })
+		}
+	})
 }
 
 // selectResponsiveGroup returns a record whose group has a write quorum that has just answered, or else the most such members.
@@ -48,10 +70,10 @@ func (c *Coordinator) selectResponsiveGroup() wire.RecordID {
 
 // refreshRevocationsFrom exchanges lists with the group of record. The answers that a read needs include that of
 // a correct member of each write quorum, so they suffice here too.
-func (c *Coordinator) refreshRevocationsFrom(ctx context.Context, record wire.RecordID) error {
+func (c *Coordinator) refreshRevocationsFrom(ctx context.Context, record wire.RecordID, startExchange exchangeStarter) error {
 	for {
 		clusterMap := c.Map()
-		err := c.exchangeWithGroup(ctx, clusterMap, clusterMap.GetPartition(record))
+		err := c.exchangeWithGroup(ctx, clusterMap, clusterMap.GetPartition(record), startExchange)
 		if c.Map() == clusterMap || ctx.Err() != nil {
 			return err
 		}
@@ -59,7 +81,7 @@ func (c *Coordinator) refreshRevocationsFrom(ctx context.Context, record wire.Re
 }
 
 // exchangeWithGroup needs a deadline. It returns early if an answer brings another map.
-func (c *Coordinator) exchangeWithGroup(ctx context.Context, clusterMap *cluster.Map, partition uint32) error {
+func (c *Coordinator) exchangeWithGroup(ctx context.Context, clusterMap *cluster.Map, partition uint32, startExchange exchangeStarter) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.background, cancel)()
@@ -68,7 +90,7 @@ func (c *Coordinator) exchangeWithGroup(ctx context.Context, clusterMap *cluster
 	outcomes := make(chan error, len(group))
 	for _, index := range group {
 		isNeeded := func() bool { return ctx.Err() == nil }
-		c.startGatedExchange(clusterMap.Servers[index], time.Until(deadline)/2, isNeeded, func(_ *wire.Reply, err error) {
+		startExchange(clusterMap.Servers[index], time.Until(deadline)/2, isNeeded, func(_ *wire.Reply, err error) {
 			outcomes <- err
 		})
 	}
@@ -125,7 +147,7 @@ func (c *Coordinator) runAfterRefresh(
 			defer close(r.ended)
 			background, cancel := context.WithTimeout(background, max(timeout, engine.DefaultTimeout))
 			defer cancel()
-			if c.refreshRevocationsFrom(background, record) == nil {
+			if c.refreshRevocationsFrom(background, record, c.startGatedExchange) == nil {
 				r.isDue.Store(false)
 			}
 		})
@@ -158,7 +180,7 @@ func (c *Coordinator) repeatFirstRefresh(ctx context.Context, record wire.Record
 	}
 	defer r.repetition.Release(1)
 	for r.isDue.Load() {
-		err := c.refreshRevocationsFrom(ctx, record)
+		err := c.refreshRevocationsFrom(ctx, record, c.startGatedExchange)
 		if err == nil {
 			r.isDue.Store(false)
 		} else if !clock.Sleep(ctx, minRoundInterval) {

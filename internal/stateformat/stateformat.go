@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/klauspost/compress/zstd"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The first byte of a value is its format. A gob stream follows, which every format but the first compresses with zstd.
@@ -18,10 +20,13 @@ const (
 // maxStateBytes limits the decompressed size of a value.
 const maxStateBytes = 64 << 20
 
-// Neither call can fail with these options.
+// No call can fail with these options.
 var (
 	compressor, _ = zstd.NewWriter(nil,
 		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20))
+	// entropyCompressor also compresses the blocks without repetitions, which compressor copies.
+	entropyCompressor, _ = zstd.NewWriter(nil, zstd.WithAllLitEntropyCompression(true),
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxStateBytes))
 )
 
@@ -48,5 +53,9 @@ func EncodeValue(stored any) ([]byte, error) {
 	if encoded.Len() > maxStateBytes {
 		return nil, fmt.Errorf("the state has %d bytes, expected at most %d", encoded.Len(), maxStateBytes)
 	}
-	return compressor.EncodeAll(encoded.Bytes(), []byte{Current}), nil
+	value := compressor.EncodeAll(encoded.Bytes(), []byte{Current})
+	if len(value) > wire.MaxValueBytes { // Removing a repeated field from a state that has fitted can cause this.
+		value = entropyCompressor.EncodeAll(encoded.Bytes(), value[:1])
+	}
+	return value, nil
 }

@@ -18,7 +18,7 @@ var ErrUnknown = errors.New("the token is unknown or revoked")
 // Set is the tokens of a running gateway. Calls of Reload must not overlap, but the other methods may run beside one.
 type Set struct {
 	tokenFile string
-	unscoped  []Token // from the last time that tokenFile was readable
+	unscoped  []Token // from the last time that tokenFile was readable or missing
 	byDigest  atomic.Pointer[map[digest]*Token]
 }
 
@@ -38,7 +38,7 @@ func LoadSet(tokenFile string) (*Set, error) {
 // Reload is for reload.Poll. Valid tokens take effect even beside an invalid one, which must not block a revocation.
 func (s *Set) Reload(time.Time) (changed bool, err error) {
 	unscoped, err := readTokenFile(s.tokenFile)
-	if _, isUnreadable := errors.AsType[*fs.PathError](err); !isUnreadable {
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); !isUnreadable || errors.Is(err, fs.ErrNotExist) {
 		s.unscoped = unscoped
 	}
 	tokens, directoryErr := mergeDirectory(s.unscoped, GetDirectory(s.tokenFile))

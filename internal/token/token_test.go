@@ -141,8 +141,23 @@ func TestOtherFilesDoNotBlockARevocation(t *testing.T) {
 	writeFile(t, filepath.Join(GetDirectory(set.tokenFile), "broken.toml"), "format =")
 	requireNoError(t, Revoke(set.tokenFile, "pharmacy"))
 	requireNoError(t, os.Remove(set.tokenFile))
+	requireNoError(t, os.Mkdir(set.tokenFile, 0o700)) // Unlike a mode, it gives root a read error too.
 	checkName(t, set, secret, "")
 	checkName(t, set, firstSecret, defaultName)
+}
+
+// deleted-token-file
+func TestDeletedOrEmptyTokenFileHasNoValidToken(t *testing.T) {
+	for _, removeTokens := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
+		set := loadTestSet(t)
+		secret, err := Add(set.tokenFile, "pharmacy", fullScope, time.Time{})
+		requireNoError(t, err)
+		requireNoError(t, removeTokens(set.tokenFile))
+		checkName(t, set, firstSecret, "")
+		checkName(t, set, secret, "pharmacy")
+		writeFile(t, set.tokenFile, firstSecret)
+		checkName(t, set, firstSecret, defaultName)
+	}
 }
 
 // writeScopedFile defines the token called name, with secret and one rule.

@@ -5,5 +5,5 @@
 - **Cause:** `RepeatErasures` leaves all archives to `erase repeat` if one is silent. Their digests cover only the list of erasures, which a repetition does not change, so clients take them for current.
 - **Fix:** The fix of [s3ops-6](stopped-agent-keeps-cluster-suspended.md) is undone: restore ends the suspension only after every archive has erased the returned values.
 - **Test:** `TestRestoreKeepsTheSuspensionWhileAnArchiveHasAReturnedValue`.
-- **Cost:** s3ops-6, an outage, is open again. `recover --accept-data-loss` still leaves the archives for later, and was not examined for this bug.
+- **Cost:** s3ops-6, an outage, is open again. `recover --accept-data-loss` had [the same bug](recover-leaves-an-erased-value-in-a-stopped-archive.md).
 - **Failed attempts:** None was built. Updating only the archives that answer lets the stopped one serve the value once it starts. The digest changes only with an erasure's start, and a later start makes restore skip the values that have followed the erasure.

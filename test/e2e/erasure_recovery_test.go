@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
 )
 
 // 0.6 archive-8
@@ -68,4 +70,22 @@ func TestRecoverWithAnOlderLogOfErasuresDeletesNoNewValue(t *testing.T) {
 	requireNoError(t, os.WriteFile(logPath, olderLog, 0o600))
 	requireSubstrings(t, c.cli.requireExit(1, "recover").stderr, `"note"`, "erasures.json")
 	c.cli.requireValue("note", "new")
+}
+
+// suspended-list
+func TestDamagedListOfErasuresIsReplacedDuringASuspension(t *testing.T) {
+	c, archived := startArchivedCluster(t)
+	f := newErasureFixture(archived, 1)
+	c.cli.putValue("note", "kept")
+	c.cli.requireExit(0, "erase", "--patient", "1", "--yes")
+	_, err := f.admin.Records.Update(t.Context(), records.ErasuresKey, func(records.Record) (envelope.Plaintext, error) {
+		return envelope.Plaintext{Value: []byte("junk")}, nil
+	})
+	requireNoError(t, err)
+	c.recoverFromCopies(c.copyDisks())
+	requireSubstrings(t, c.cli.requireExit(1, "recover", "--accept-data-loss").stderr, records.ErasuresKey)
+	requireSubstrings(t, c.cli.requireExit(1, "erase", "repeat").stderr, "is intact now")
+	c.cli.requireExit(0, "recover", "--accept-data-loss")
+	c.cli.requireValue("note", "kept")
+	requireSubstrings(t, c.cli.requireExit(0, "erase", "status").stdout, `"1"`)
 }

@@ -154,6 +154,11 @@ func (s *stateRestorer) checkRestoredKeys(ctx context.Context) error {
 	if err == nil {
 		err = s.newEraser().CheckRestoredKeys(ctx, s.describeBackup(), s.erasures, skippedKeys, newKeys)
 	}
+	return s.deferOperatorError(err)
+}
+
+// deferOperatorError adds err to s.erasureErr if it belongs there, and otherwise returns it.
+func (s *stateRestorer) deferOperatorError(err error) error {
 	if erasure.NeedsOperator(err) {
 		s.erasureErr, err = errors.Join(s.erasureErr, err), nil
 	}
@@ -166,13 +171,11 @@ func (s *stateRestorer) repeatErasures(ctx context.Context) error {
 		return nil
 	}
 	if mayHaveErasedData := len(s.erasures.Patients) > 0 || s.restorer.followsRecovery(); mayHaveErasedData && s.options.selectsState() {
-		if err := s.newEraser().RepeatErasures(ctx); erasure.NeedsOperator(err) {
-			s.erasureErr = errors.Join(s.erasureErr, err)
-		} else if err != nil {
+		if err := s.deferOperatorError(s.newEraser().RepeatErasures(ctx)); err != nil {
 			return err
 		}
 	}
-	return s.newEraser().AdoptErasures(ctx, s.describeBackup())
+	return s.deferOperatorError(s.newEraser().AdoptErasures(ctx, s.describeBackup()))
 }
 
 // findSourceLog returns Cluster.SourceLogPath. The other parts get the erasures from part 1.

@@ -40,7 +40,7 @@ type archiveUpdate struct {
 
 func (e *Eraser) beginArchiveUpdate(ctx context.Context, listed bulk.Erasures) archiveUpdate {
 	update := archiveUpdate{finished: listed.Select(bulk.Erasure.IsFinished)}
-	if e.Archives != nil {
+	if e.readsArchives() {
 		update.states, update.err = e.Archives().ReadErasureStates(ctx)
 	}
 	return update

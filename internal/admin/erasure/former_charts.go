@@ -69,6 +69,36 @@ func (f formerLists) listUnrecordedKeys(state bulk.ErasedState, log *erasureLog)
 	return keys
 }
 
+// addEditedLists adds to unrecordedKeys the other lists of their charts that a departure recorded now would have the erasure cover.
+func (e *Eraser) addEditedLists(ctx context.Context, log *erasureLog, unrecordedKeys []string) ([]string, error) {
+	otherKeys := map[string]bool{}
+	for _, key := range unrecordedKeys {
+		for _, resourceType := range chart.ResourceTypes {
+			otherKeys[chart.FormatKey(chart.ParsePatientID(key), resourceType)] = true
+		}
+	}
+	maps.DeleteFunc(otherKeys, func(key string, _ bool) bool {
+		_, isLogged := log.FormerLists[key]
+		return isLogged || slices.Contains(unrecordedKeys, key) || records.ValidateKey(key) != nil
+	})
+	var mutex sync.Mutex
+	keys := slices.Clone(unrecordedKeys)
+	err := e.visitRecords(ctx, slices.Collect(maps.Keys(otherKeys)), func(ctx context.Context, key string, current records.Record) error {
+		if current.Version.IsZero() {
+			return nil
+		}
+		departure := erasurelist.Departure{ClusterID: e.ClusterID, ETag: erasurelist.NewETag(current.Version), Generation: e.getGeneration(key)}
+		isAffected, err := e.mayHaveEarlierEdit(ctx, key, departure)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isAffected {
+			keys = append(keys, key)
+		}
+		return err
+	})
+	return keys, err
+}
+
 // checkKeptEntries returns an error while a conflict keeps an edited entry of a patient of state in a former chart.
 func (e *Eraser) checkKeptEntries(ctx context.Context, state bulk.ErasedState, stateKeys map[string]bool) error {
 	found, err := e.findDepartures(ctx, state.Patients, stateKeys)
@@ -94,6 +124,9 @@ func (e *Eraser) checkKeptEntries(ctx context.Context, state bulk.ErasedState, s
 func (e *Eraser) addFormerLists(ctx context.Context, log *erasureLog, state bulk.ErasedState, stateKeys map[string]bool) error {
 	found, err := e.findDepartures(ctx, state.Patients, stateKeys)
 	keys := found.listUnrecordedKeys(state, log)
+	if err == nil {
+		keys, err = e.addEditedLists(ctx, log, keys)
+	}
 	for key, departure := range found.departures {
 		isAffected := !departure.SparesImports
 		if err == nil && !isAffected {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/storage"
@@ -19,7 +20,7 @@ import (
 // NeedsOperator reports whether err only names what an operator has to do after a finished repetition or restore.
 func NeedsOperator(err error) bool {
 	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) ||
-		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords)
+		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords) || errors.Is(err, ErrOutdatedArchives)
 }
 
 // RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and
@@ -35,8 +36,14 @@ func (e *Eraser) RepeatErasures(ctx context.Context) error {
 	return e.checkKeptKeys(kept)
 }
 
-// withoutArchives returns a copy of e that only logs the keys that the archives have to erase.
-func (e *Eraser) withoutArchives() *Eraser {
+// deferSilentArchives returns a copy of e that only logs the keys that the archives have to erase, if an agent is silent
+// during the suspension of a new cluster in which no erasure has finished. Clients refuse the archived values of an
+// unfinished erasure, and its end changes the digest. Any other repetition changes no digest, so it needs every archive.
+func (e *Eraser) deferSilentArchives(ctx context.Context, log erasureLog) *Eraser {
+	isNewCluster := e.Store != nil && !e.wasRecovered() && e.Store.Map().Recovery.CountSuspendedPartitions() > 0
+	if !isNewCluster || !log.Erasures.Select(bulk.Erasure.IsFinished).IsEmpty() || e.beginArchiveUpdate(ctx, log.Erasures).err == nil {
+		return e
+	}
 	deferring := *e
 	deferring.defersArchives = true
 	return &deferring
@@ -51,6 +58,7 @@ func (e *Eraser) repeatErasures(ctx context.Context) (kept keptKeys, err error) 
 	if log.Erasures, err = log.shareErasures(ctx, e.newStore(), bulk.Erasures{}); err != nil || log.Erasures.IsEmpty() {
 		return kept, err
 	}
+	e = e.deferSilentArchives(ctx, log)
 	deleteStaleRecords := func(state bulk.ErasedState) (err error) {
 		if err := e.addUnfinishedFormerLists(ctx, &log, state); err != nil {
 			return err
@@ -74,7 +82,10 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 	log, unlock, err := e.lockLog(ctx)
 	defer unlock()
 	if err == nil {
-		err = e.replaceDamagedList(ctx, log)
+		err = e.replaceDamagedList(records.WithSuspendedPartitions(ctx), log) // No suspension can end without the list.
+	}
+	if err == nil && e.Store != nil && !e.isServed(bulk.ErasuresKey) {
+		err = fmt.Errorf("the list of erasures is intact now, but no archive was updated: %w", cluster.ErrAwaitsRestore)
 	}
 	if err == nil {
 		log.Erasures, err = log.shareErasures(ctx, e.newStore(), bulk.Erasures{})
@@ -127,25 +138,29 @@ func (e *Eraser) replaceDamagedList(ctx context.Context, log erasureLog) error {
 
 // RepeatAfterRecovery is RepeatErasures, unless the log is empty. It then reads no record, because some may await settle.
 func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
-	var kept keptKeys
+	kept, err := e.repeatLoggedErasures(ctx)
+	if err != nil {
+		return err
+	}
+	return e.checkKeptKeys(kept)
+}
+
+// RepeatBeforeResumption is RepeatAfterRecovery for suspended partitions. The next repetition reports the kept values.
+func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
+	_, err := e.repeatLoggedErasures(records.WithSuspendedPartitions(ctx))
+	return err
+}
+
+func (e *Eraser) repeatLoggedErasures(ctx context.Context) (kept keptKeys, err error) {
 	log, err := e.loadLog()
 	if err == nil && !log.Erasures.IsEmpty() {
 		kept, err = e.repeatErasures(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("the partitions are recovered, but erased values may have returned; "+
-			"settle the undecided records, and run the command again: %w", err)
+		return kept, fmt.Errorf("the partitions are recovered, but erased values may have returned; "+
+			"settle the undecided records, start every repair agent, and run the command again: %w", err)
 	}
-	if e.defersArchives { // The next repetition reports the kept values.
-		return nil
-	}
-	return e.checkKeptKeys(kept)
-}
-
-// RepeatBeforeResumption is RepeatAfterRecovery for suspended partitions. No client waits for an
-// archive, so it only logs the keys that the archives have to erase. The next repetition sends those.
-func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
-	return e.withoutArchives().RepeatAfterRecovery(records.WithSuspendedPartitions(ctx))
+	return kept, nil
 }
 
 // Status describes the erasure of one key or patient.

@@ -126,6 +126,10 @@ func isUnlisted(_, other bulk.Erasure) bool { return other == bulk.Erasure{} }
 // ErrUnadopted means that a restore has left another cluster's erasure unfinished.
 var ErrUnadopted = errors.New("the exported cluster has erased records that have other values here")
 
+// ErrOutdatedArchives means that a restore has adopted erasures without the archives; see deferSilentArchives.
+var ErrOutdatedArchives = errors.New(`a repair agent has not answered, so the archives have yet to apply the exported cluster's erasures; ` +
+	`start every agent, and run "maskstore erase repeat"`)
+
 // AdoptErasures follows the last record of a restore. It executes the erasures that only other clusters have finished.
 // It deletes only unchanged copies from the backups of backup's cluster, so a target with any other value stays unfinished.
 func (e *Eraser) AdoptErasures(ctx context.Context, backup Backup) error {
@@ -144,6 +148,7 @@ func (e *Eraser) AdoptErasures(ctx context.Context, backup Backup) error {
 	if pending.IsEmpty() {
 		return nil
 	}
+	e = e.deferSilentArchives(ctx, log)
 	update := e.beginArchiveUpdate(ctx, log.Erasures)
 	found := newFoundKeys(pending)
 	if err := errors.Join(update.err, e.searchArchives(ctx, found, true), e.searchServers(ctx, found)); err != nil {
@@ -171,6 +176,9 @@ func (e *Eraser) AdoptErasures(ctx context.Context, backup Backup) error {
 	}
 	if edited := pending.SelectAgainst(adopted, isUnlisted); !edited.IsEmpty() {
 		return fmt.Errorf(`%w; "maskstore erase %s" destroys them`, ErrUnadopted, strings.Join(formatTargets(edited), " "))
+	}
+	if e.defersArchives {
+		return ErrOutdatedArchives
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ func (e *Eraser) FindKeys(ctx context.Context, request Request) ([]string, error
 
 // searchArchives precedes searchServers. What an archive stores after it has taken effect, so the servers list that.
 func (e *Eraser) searchArchives(ctx context.Context, found *foundKeys, beginsErasure bool) error {
-	if e.Archives == nil {
+	if !e.readsArchives() {
 		return nil
 	}
 	return e.scanArchives(ctx, e.Archives(), found, beginsErasure)

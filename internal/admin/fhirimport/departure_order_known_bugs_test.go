@@ -7,7 +7,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/erasurelist"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -42,20 +41,18 @@ func TestErasureOfOneFormerPatientLeavesAnothersDepartureToBeRecorded(t *testing
 
 // s3erase-4: clients read every archived value of a list that no departure names, and that no erasure has destroyed.
 func TestErasureCoversAClientsListInTheChartOfAnUnrecordedDeparture(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3erase-4", "neither withheld nor destroyed", func(t *testing.T) {
-		f := newMisfiledFixture(t)
-		f.movePatient()
-		delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
-		f.erasePatient()
-		f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...).markComplete(), "7,0"))
+	f := newMisfiledFixture(t)
+	f.movePatient()
+	delete(f.Memory.Records, records.FormatDeparturesKey("2")) // Release 0.6.0 wrote none.
+	f.erasePatient()
+	f.checkConflicts(f.addPatientMap(f.newImport("north", misfiledLines...).markComplete(), "7,0"))
 
-		encoded, err := os.ReadFile(f.eraser.LogPath)
-		requireNoError(t, err)
-		var log struct{ FormerLists map[string]any }
-		requireNoError(t, json.Unmarshal(encoded, &log))
-		_, isDestroyed := log.FormerLists[clientListKey]
-		if _, isWithheld := f.readFormerChartsDepartures()[clientListKey]; !isWithheld && !isDestroyed {
-			t.Errorf("the earlier values of %s are neither withheld nor destroyed", clientListKey)
-		}
-	})
+	encoded, err := os.ReadFile(f.eraser.LogPath)
+	requireNoError(t, err)
+	var log struct{ FormerLists map[string]any }
+	requireNoError(t, json.Unmarshal(encoded, &log))
+	_, isDestroyed := log.FormerLists[clientListKey]
+	if _, isWithheld := f.readFormerChartsDepartures()[clientListKey]; !isWithheld && !isDestroyed {
+		t.Errorf("the earlier values of %s are neither withheld nor destroyed", clientListKey)
+	}
 }

@@ -1,12 +1,14 @@
 package fhirimport
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/erasure"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 func namesChartNote(err error) bool {
@@ -41,16 +43,28 @@ func TestMoveKeepsAValueThatFollowsTheErasuresOfBothClusters(t *testing.T) {
 	}
 }
 
+// s3move-4
 func TestRestoreIntoANewClusterFinishesWithoutAnArchive(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3move-4", "repeat the erasures of the exported cluster", func(t *testing.T) {
-		source, target := newNoteCluster(t, "source"), newNoteCluster(t, "target")
-		source.editChartNote("erased")
-		source.eraseChart()
-		target.Connection.Archives = newFailingArchiveClient
-		if err := target.restoreNotes(source.exportNotes(), source.eraser.LogPath); err != nil && !erasure.NeedsOperator(err) {
-			t.Errorf("error = %v, expected none that prolongs the suspension", err)
+	for _, followsErasure := range []bool{true, false} {
+		f := newErasureFixture(t)
+		saved := f.beginBackup().Finish()
+		f.erasePatient()
+		if followsErasure {
+			time.Sleep(time.Millisecond) // This export is ordered with the erasure by its time.
+			saved = f.beginBackup().Finish()
 		}
-	})
+		target, restorer := f.newRestorer(t)
+		target.Connection.Keyring = bulktest.GenerateKeyring(t)
+		target.setRecovery(0, true)
+		target.Connection.Archives = newFailingArchiveClient
+		if _, err := restorer.Restore(t.Context(), saved, backup.RestoreOptions{}); !errors.Is(err, erasure.ErrOutdatedArchives) {
+			t.Fatalf("followsErasure %t: error = %v, expected ErrOutdatedArchives", followsErasure, err)
+		}
+		target.checkErased()
+		if err := target.newEraser(restorer.ErasureLogPath).CheckArchives(t.Context()); err == nil || !strings.Contains(err.Error(), "erase repeat") {
+			t.Errorf("followsErasure %t: the status is %v, expected a request for erase repeat", followsErasure, err)
+		}
+	}
 }
 
 func TestRestoreKeepsOrNamesAChosenWriteOfASlowClient(t *testing.T) {

@@ -281,6 +281,24 @@ func TestRestoreKeepsTheSuspensionWhileAnArchiveHasAReturnedValue(t *testing.T) 
 	}
 }
 
+// recover-archives
+func TestRecoverKeepsTheSuspensionWhileAnArchiveHasAReturnedValue(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	survivor := c.editChartNote("erased")
+	c.eraseChart()
+	c.loseDisks()
+	c.chooseSurvivor(survivor)
+	c.Connection.Archives = newFailingArchiveClient
+	for attempt := range 2 { // The second finds only the tombstone of the first.
+		if err := c.eraser.RepeatBeforeResumption(t.Context()); err == nil || !strings.Contains(err.Error(), "an archive may keep") {
+			t.Errorf("attempt %d: error = %v, expected one that names the archives", attempt, err)
+		}
+		c.checkChartNote("")
+	}
+	c.Connection.Archives = nil
+	requireNoError(t, c.eraser.RepeatBeforeResumption(t.Context()))
+}
+
 func TestRestoreAfterLostDisksFinishesWithoutAnArchive(t *testing.T) {
 	knownbug.ExpectFailure(t, "s3ops-6", "expected none that prolongs the suspension", func(t *testing.T) {
 		if err := restoreErasedNoteWithoutArchive(t); err != nil && !erasure.NeedsOperator(err) {

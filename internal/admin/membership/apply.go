@@ -60,6 +60,8 @@ type Options struct {
 	// SendMapToAgents, if set, is called once the store's map has the target's addresses.
 	// An agent that knows only the former ones cannot get the map from any server.
 	SendMapToAgents func()
+	// PrepareClosing, if set, must succeed before the closing epoch, after which no map names the removed servers.
+	PrepareClosing func() error
 	// Agents copy the records ahead of each epoch, through PollCopyJob. Without any, this host does.
 	Agents      []cluster.Server
 	PollCopyJob func(cluster.Server, agent.CopyJob) (agent.CopyProgress, error)
@@ -230,11 +232,28 @@ func (c *change) publishClosingEpoch() error {
 		if err := c.retryCheck(func() error { return c.requireCompleteGroups(listAllPartitions(c.current)) }); err != nil {
 			return err
 		}
+		if err := c.prepareClosing(); err != nil {
+			return err
+		}
 		if err := c.publish(c.current.Membership(), cluster.Membership{}); err != nil {
 			return err
 		}
 	}
 	return c.confirmCurrentMap()
+}
+
+// prepareClosing first excludes a fork and a conflict, whose end may undo the change.
+func (c *change) prepareClosing() error {
+	if c.PrepareClosing == nil {
+		return nil
+	}
+	if err := c.confirmCurrentMap(); err != nil {
+		return err
+	}
+	if err := c.checkConflict(); err != nil {
+		return err
+	}
+	return c.PrepareClosing()
 }
 
 // publish makes the next epoch, with the given memberships.

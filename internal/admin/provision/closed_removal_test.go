@@ -7,7 +7,7 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 )
 
-// s3erase-2: another directory has published the closing epoch, and has failed before its revocation.
+// s3erase-2: another directory has published the closing epoch, and has failed before the revocation of the site's name and servers.
 func TestChangeResumedAfterItsClosingEpochNeedsAChoiceForTheRemovedSite(t *testing.T) {
 	knownbug.ExpectFailure(t, "s3erase-2", "expected a refusal or a revocation", func(t *testing.T) {
 		f := newFixture(t)

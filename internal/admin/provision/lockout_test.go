@@ -144,6 +144,30 @@ func TestArchiveThatMissedARevocationRefusesTheClient(t *testing.T) {
 	}
 }
 
+// wiped-lists
+func TestArchiveTakesNoRevocationListFromWipedServers(t *testing.T) {
+	c := startWithArchive(t)
+	configPath, agent, wiped := c.createWorkstation("ward"), c.RepairAgents[0], c.Servers[:3]
+	if !c.dialArchive(configPath)() {
+		t.Fatal("the archive refused a valid certificate")
+	}
+	c.killProcesses(c.Gateway) // It would pass the list on.
+	c.check(agent.Pause())
+	c.runCommand(0, "cert", "revoke", "ward")
+	c.killProcesses(c.Servers...)
+	for _, server := range wiped {
+		c.check(os.RemoveAll(server.DataDirectory))
+	}
+	c.startProcesses(wiped...)
+	c.check(agent.Resume())
+	// The agent's first requests may use its former connections.
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if c.dialArchive(configPath)() {
+			t.Fatal("the archive answered a revoked certificate")
+		}
+	}
+}
+
 // s1access-4
 func TestCommandCountsNoVoteOfARevokedServerAfterAnOutage(t *testing.T) {
 	c := startCluster(t)

@@ -19,7 +19,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
-// A site's servers work until a membership change ends, so its revocation follows the change. The map then
+// A site's servers work until a membership change ends, so their revocation follows the change. The map then
 // no longer names the site. This file in the state directory lets an interrupted command still revoke it.
 const (
 	removedSitesFileName      = "removed-sites.json"
@@ -30,6 +30,8 @@ const (
 type storedRemovedSites struct {
 	FormatVersion int      `json:"format_version"`
 	Sites         []string `json:"sites"`
+	// PermanentSites are those of Sites with WillBeRevoked, which their certificates no longer show once they are revoked.
+	PermanentSites []string `json:"permanent_sites,omitempty"`
 }
 
 // RemovedSite is a site that loses its last server in a membership change.
@@ -98,10 +100,11 @@ func (r SiteRemoval) listSites(isSelected func(RemovedSite) bool) (sites []strin
 // Each loses its clients, unless it is in keptSites, or got its first server in the unfinished change, whose undo must
 // restore the former state. One that has only servers, which can access no record of another host, keeps its name.
 func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (SiteRemoval, error) {
-	savedSites, err := i.loadRemovedSites()
+	saved, err := i.loadRemovedSites()
 	if err != nil {
 		return nil, err
 	}
+	savedSites := saved.Sites
 	establishedSites := slices.Concat(savedSites, listServerSites(i.store.Map().GetOriginalMembership().PreviousServers))
 	// The choice for these sites is saved, or is this command's.
 	decidedSites := slices.Concat(savedSites, listServerSites(i.store.Map().Membership().ListTargetServers()))
@@ -142,6 +145,9 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 			return nil, err
 		}
 		removed.NeedsChoice = needsChoice
+		if !isKept && containsSite(saved.PermanentSites, site) {
+			removed.WillBeRevoked, removed.WillLoseUnknownClients = true, false
+		}
 		removal = append(removal, removed)
 	}
 	return removal, nil
@@ -176,22 +182,21 @@ func (i *Issuer) getRemovedSitesPath() string {
 	return filepath.Join(i.admin.StateDirectory, removedSitesFileName)
 }
 
-func (i *Issuer) loadRemovedSites() ([]string, error) {
+func (i *Issuer) loadRemovedSites() (stored storedRemovedSites, err error) {
 	path := i.getRemovedSitesPath()
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return stored, nil
 	} else if err != nil {
-		return nil, err
+		return stored, err
 	}
-	var stored storedRemovedSites
 	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return stored, fmt.Errorf("%s: %w", path, err)
 	}
 	if stored.FormatVersion != removedSitesFormatVersion {
-		return nil, fmt.Errorf("%s: format version is %d, expected %d", path, stored.FormatVersion, removedSitesFormatVersion)
+		return stored, fmt.Errorf("%s: format version is %d, expected %d", path, stored.FormatVersion, removedSitesFormatVersion)
 	}
-	return stored.Sites, nil
+	return stored, nil
 }
 
 // SaveSiteRemoval replaces the saved sites with those that lose their clients. It precedes the change, under the membership lock.
@@ -200,18 +205,36 @@ func (i *Issuer) SaveSiteRemoval(removal SiteRemoval) error {
 	if len(sites) == 0 && CheckAbsent(i.getRemovedSitesPath()) == nil {
 		return nil
 	}
-	encoded, err := json.Marshal(storedRemovedSites{FormatVersion: removedSitesFormatVersion, Sites: sites})
+	encoded, err := json.Marshal(storedRemovedSites{FormatVersion: removedSitesFormatVersion, Sites: sites, PermanentSites: removal.ListSitesToRevoke()})
 	if err != nil {
 		return err
 	}
 	return atomicfile.Write(i.getRemovedSitesPath(), encoded, publicFileMode)
 }
 
+// RevokeRemovedClients precedes the closing epoch, after which no other copy of this directory could find the sites of removal.
+// It spares their servers, which have yet to get that epoch, and returns the known certificates that it has revoked.
+func (i *Issuer) RevokeRemovedClients(ctx context.Context, removal SiteRemoval, timeout time.Duration) ([]Certificate, error) {
+	sites, formerList := removal.ListSitesThatLoseClients(), i.store.Revocations()
+	if err := i.revokeClients(sites); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := i.ConfirmRevocations(ctx); err != nil {
+		return nil, fmt.Errorf("revoke the clients of the removed sites %q: %w", sites, err)
+	}
+	certificates, err := i.findCertificates(func(index *issued.Index) ([]issued.Entry, error) {
+		return findBySites(index, func(site string) bool { return containsSite(sites, site) }), nil
+	})
+	return slices.DeleteFunc(certificates, func(c Certificate) bool { return !c.IsRevoked || formerList.IsRevoked(c.Identity) }), err
+}
+
 // CompleteSiteRemoval follows the change. It signs and sends the revocations that removal plans,
 // and fails unless a write quorum of every group has the revocation. Each of these two steps may take timeout.
 func (i *Issuer) CompleteSiteRemoval(ctx context.Context, removal SiteRemoval, timeout time.Duration) (RevocationReport, error) {
 	var report RevocationReport
-	err := i.revokeUnknownClients(removal)
+	err := i.revokeClients(removal.listSites(func(site RemovedSite) bool { return site.WillLoseUnknownClients }))
 	if err == nil {
 		report, err = i.Revoke(ctx, Selection{Sites: removal.ListSitesToRevoke()}, timeout)
 	}
@@ -226,14 +249,14 @@ func (i *Issuer) CompleteSiteRemoval(ctx context.Context, removal SiteRemoval, t
 	return report, i.SaveSiteRemoval(nil)
 }
 
-// revokeUnknownClients signs an entry for each site with WillLoseUnknownClients. Its cutoff covers every
+// revokeClients signs an entry for each of sites, which spares its servers. Its cutoff covers every
 // certificate that is valid now, also from a clock that is ahead, and those postdated after an earlier removal.
-func (i *Issuer) revokeUnknownClients(removal SiteRemoval) error {
+func (i *Issuer) revokeClients(sites []string) error {
 	if err := i.store.Reload(); err != nil {
 		return err
 	}
 	var entries []string
-	for _, site := range removal.listSites(func(site RemovedSite) bool { return site.WillLoseUnknownClients }) {
+	for _, site := range sites {
 		cutoff := slices.MaxFunc([]time.Time{
 			time.Now().Add(pki.ClockSkewAllowance), i.store.Revocations().GetClientCutoff(site).Add(time.Second),
 		}, time.Time.Compare)

@@ -2,6 +2,7 @@ package provision_test
 
 import (
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/provision"
 )
@@ -14,7 +15,7 @@ func TestRemovedSiteLosesAccess(t *testing.T) {
 	c.expectText(c.runFailingCommand(1, "cluster", "apply", inventoryFlag, "--keep-clients=stie-1"), "expected one of the removed sites")
 	c.putRecord("key", "--config", configPath)
 
-	c.runCommand(0, "cluster", "apply", inventoryFlag)
+	c.expectText(c.runCommand(0, "cluster", "apply", inventoryFlag), "ward")
 	for _, server := range c.Servers[1:] {
 		c.expectAccess(configPath, server, false)
 	}
@@ -41,6 +42,25 @@ func TestInterruptedRemovalStillRevokesTheSite(t *testing.T) {
 
 	c.runCommand(0, "cluster", "apply", inventoryFlag)
 	c.expectAccess(configPath, c.Servers[1], false)
+}
+
+// s3erase-2
+func TestRemovedSitesClientsAreRevokedBeforeItsServers(t *testing.T) {
+	c := startWithSpareSites(t)
+	configPath, servers := c.createWorkstation("ward"), c.Map().Servers
+	issuer := c.openIssuerIn(c.Directory)
+	removal, err := issuer.PlanSiteRemoval(servers[1:], nil)
+	c.check(err)
+	// These two steps are those of a command that was killed before its closing epoch.
+	c.check(issuer.SaveSiteRemoval(removal))
+	revoked, err := issuer.RevokeRemovedClients(t.Context(), removal, time.Minute)
+	if err != nil || len(revoked) != 1 || revoked[0].ID != "ward" {
+		t.Fatalf("the revoked certificates are %v with the error %v, expected only that of ward", revoked, err)
+	}
+	c.expectAccess(configPath, c.Servers[1], false)
+
+	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[1:]))
+	c.expectText(c.runFailingCommand(1, "cluster", "apply", "--inventory", c.writeInventory(servers)), "is revoked permanently")
 }
 
 func TestRemovedSiteWithOnlyServersCanReturn(t *testing.T) {

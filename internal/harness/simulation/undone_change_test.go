@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -59,4 +60,17 @@ func TestUndoFromAnotherDirectoryDeletesTheCopies(t *testing.T) {
 	s.require(s.adminStore.Map().Epoch == s.initialMap.Epoch+1, "the undo has ended in epoch %d", s.adminStore.Map().Epoch)
 	err = s.runApply(undo)
 	s.require(err == nil && s.adminStore.Map().Epoch == s.initialMap.Epoch+1, "the repeated undo returned %v, or has signed a map", err)
+}
+
+// s3erase-2. Any directory finds a removed site in the map until its clients are revoked.
+func TestChangeStaysUnfinishedUntilItsClosingIsPrepared(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	s.joining.provision(false)
+	target, failure := s.getReplacedMembership(), errors.New("the disk is full")
+	err := s.runApply(membership.Options{Target: target, PrepareClosing: func() error { return failure }})
+	s.require(errors.Is(err, failure), "the change returned %v, expected %v", err, failure)
+	s.require(len(s.adminStore.Map().PreviousServers) > 0, "the change has its closing epoch")
+	err = s.runApply(membership.Options{Target: target, PrepareClosing: func() error { return nil }})
+	s.require(err == nil && len(s.adminStore.Map().PreviousServers) == 0, "the repetition returned %v, or has no closing epoch", err)
 }
