@@ -1,0 +1,197 @@
+package fhirimport
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+// In each test of expectServedList, the source has an allergy of chart 0 that its list lacks.
+
+const (
+	serverRequest    = "$export?_type=Patient,AllergyIntolerance"
+	groupRequest     = "Group/1/" + serverRequest
+	servedListOutput = "the list is served as complete"
+)
+
+func addSince(request string, day int) string {
+	return fmt.Sprintf("%s&_since=2026-01-%02dT00:00:00Z", request, day)
+}
+
+// requireImport accepts any conflicts.
+func (c *testCluster) requireImport(next testImport) {
+	c.t.Helper()
+	_, _, err := c.runImport(c.t.Context(), next)
+	requireNoError(c.t, err)
+}
+
+// omitPatientOfA imports chart 0 with an allergy on day 1, and omits both on day 2. mapRows may be empty.
+func (c *testCluster) omitPatientOfA(mapRows ...string) {
+	other := formatPatient(1, "B", 1950)
+	for index, lines := range [][]string{{other, formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")}, {other}} {
+		next := c.newRequestImport(index+1, serverRequest, lines...)
+		if len(mapRows) > 0 {
+			next = c.addPatientMap(next, mapRows...)
+		}
+		c.checkConflicts(next)
+	}
+}
+
+// expectServedList runs importExports, after which a search of the allergies of chart 0 must fail.
+func expectServedList(t *testing.T, bugID string, importExports func(*testCluster)) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, bugID, servedListOutput, func(t *testing.T) {
+		m := &answerModel{testCluster: newMemoryCluster(t)}
+		importExports(m.testCluster)
+		list, err := m.Records.Read(t.Context(), formatKey(0))
+		requireNoError(t, err)
+		if m.readsAsEmpty(0) || (m.hasImportedAllergy(0) && !list.IsIncomplete()) {
+			t.Error(servedListOutput + ", expected an error")
+		}
+	})
+}
+
+func TestPatientWhoReturnsWithoutAManifestHasAGap(t *testing.T) {
+	expectServedList(t, "s4client-1", func(c *testCluster) {
+		c.omitPatientOfA()
+		returning := c.newImport("north", formatPatient(0, "A", 1940)).refuseGaps()
+		returning.Since, returning.ExportedAt = getDay(2), getDay(3)
+		c.requireImport(returning)
+	})
+}
+
+func TestDuplicateWhoRejoinsAGroupHasAGap(t *testing.T) {
+	expectServedList(t, "s4client-2", func(c *testCluster) {
+		importDay := func(day int, request string, lines ...string) {
+			c.requireImport(c.addPatientMap(c.newRequestImport(day, request, lines...), "8,0,", "7,0,8"))
+		}
+		original, duplicate := formatPatient(8, "A", 1940), formatPatient(7, "A", 1940)
+		importDay(1, groupRequest, original, duplicate, formatAllergy("a", 7, "penicillin"))
+		importDay(2, groupRequest, original)
+		importDay(3, addSince(groupRequest, 2), duplicate)
+	})
+}
+
+// The test passes once either the first increment needs no flag, or the flag leaves the check of the period in force.
+func TestFlagOfAFilteredIncrementAcceptsNoSkippedExport(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "s4client-3", "the import has succeeded", func(t *testing.T) {
+		c := newMemoryCluster(t)
+		const request = "$export?_type=MedicationRequest&_typeFilter=MedicationRequest%3Fintent%3Dorder"
+		c.checkConflicts(c.newRequestImport(1, request, formatOrder("a", "active")))
+		regular := c.newRequestImport(2, addSince(request, 1), formatOrder("b", "active"))
+		_, _, err := c.runImport(t.Context(), regular)
+		regular.AllowsGap = err != nil
+		c.checkConflicts(regular)
+		following := c.newRequestImport(4, addSince(request, 3), formatOrder("c", "active"))
+		following.AllowsGap = regular.AllowsGap
+		c.checkReported(following)
+	})
+}
+
+func TestAcceptedGapProvesNoHistoryOfANewMember(t *testing.T) {
+	expectServedList(t, "s4client-4", func(c *testCluster) {
+		c.checkConflicts(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)))
+		late := c.newRequestImport(2, addSince(groupRequest, 1), formatAllergy("b", 1, "soy"))
+		following := c.newRequestImport(3, addSince(groupRequest, 2), formatPatient(0, "A", 1940))
+		following.AllowsGap = true
+		c.requireImport(following)
+		c.requireImport(late)
+	})
+}
+
+func TestPatientWhoReturnsAfterAResolvedRedactionHasAGap(t *testing.T) {
+	expectServedList(t, "s4client-5", func(c *testCluster) {
+		patient := formatPatient(0, "A", 1940)
+		c.checkConflicts(c.newRequestImport(1, serverRequest, patient, formatAllergy("a", 0, "penicillin")))
+		c.requireImport(c.newRequestImport(2, serverRequest, formatRedactedPatient(0)))
+		c.resolveAll(merge.TakeSource)
+		c.requireImport(c.newRequestImport(3, addSince(serverRequest, 2), patient))
+	})
+}
+
+func TestGapOfAReturnedPatientOutlastsTheUndoAndRepetitionOfItsRun(t *testing.T) {
+	expectServedList(t, "s4client-6", func(c *testCluster) {
+		c.omitPatientOfA()
+		patient := formatPatient(0, "A", 1940)
+		returning := c.newRequestImport(3, addSince(serverRequest, 2), patient)
+		c.requireImport(returning)
+		c.requireImport(c.newRequestImport(4, addSince(serverRequest, 3), patient))
+		_, err := c.undoRun("north-3")
+		requireNoError(c.t, err)
+		c.requireImport(returning)
+	})
+}
+
+// The allergy was edited after _until, so the export has no version of it.
+func TestExportWithUntilProvesNoEmptyList(t *testing.T) {
+	expectServedList(t, "s4client-7", func(c *testCluster) {
+		request := serverRequest + "&_until=2026-01-02T00:00:00Z&_since=1970-01-01T00:00:00Z"
+		c.requireImport(c.newRequestImport(3, request, formatPatient(0, "A", 1940)))
+	})
+}
+
+// The allergy has no clinicalStatus.
+func TestFilterOnActiveAllergiesProvesNoEmptyList(t *testing.T) {
+	expectServedList(t, "s4client-8", func(c *testCluster) {
+		request := serverRequest + "&_typeFilter=AllergyIntolerance%3Fclinical-status%3Dactive"
+		c.requireImport(c.newRequestImport(1, request, formatPatient(0, "A", 1940)))
+	})
+}
+
+func TestPatientWhoReturnsToAnotherChartHasAGap(t *testing.T) {
+	expectServedList(t, "s4client-9", func(c *testCluster) {
+		c.omitPatientOfA("0,2,", "1,1,")
+		returning := c.newRequestImport(3, addSince(serverRequest, 2), formatPatient(0, "A", 1940))
+		c.confirmIdentities(c.addPatientMap(returning, "0,0,", "1,1,"))
+	})
+}
+
+func TestConfirmedNewMemberHasAGap(t *testing.T) {
+	expectServedList(t, "s4client-10", func(c *testCluster) {
+		c.checkConflicts(c.newImport("south", formatPatient(0, "Adah", 1940)))
+		c.checkConflicts(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)).sharePatientIDs())
+		joining := c.newRequestImport(2, addSince(groupRequest, 1), formatPatient(0, "Ada", 1940), formatAllergy("b", 0, "latex"))
+		c.confirmIdentities(joining.sharePatientIDs())
+	})
+}
+
+func TestManifestWithoutARequestProvesNoHistoryOfANewPatient(t *testing.T) {
+	expectServedList(t, "s4client-11", func(c *testCluster) {
+		for index, patient := range []string{formatPatient(1, "B", 1950), formatPatient(0, "A", 1940)} {
+			path := filepath.Join(filepath.Dir(c.writeLines(patient)[0]), "manifest.json")
+			manifest := fmt.Appendf(nil, `{"transactionTime":"2026-01-0%dT00:00:00Z","output":[{"url":"export.ndjson"}]}`, index+1)
+			requireNoError(c.t, os.WriteFile(path, manifest, 0o600))
+			next := c.newImport("north").refuseGaps()
+			if next.input.IsComplete = index == 0; index > 0 {
+				next.Since = getDay(index)
+			}
+			requireNoError(c.t, ApplyManifest(path, &next.input, &next.ImportOptions))
+			c.requireImport(next)
+		}
+	})
+}
+
+func TestMemberWhoJoinsInTheFirstExportOfPatientsHasAGap(t *testing.T) {
+	expectServedList(t, "s4client-12", func(c *testCluster) {
+		const request = "Group/1/$export?_type="
+		c.checkConflicts(c.newRequestImport(1, request+allergyType, formatAllergy("a", 1, "soy")))
+		c.requireImport(c.newRequestImport(2, request+patientType, formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)))
+		c.requireImport(c.newRequestImport(3, addSince(request+allergyType, 1), formatAllergy("b", 0, "latex")))
+	})
+}
+
+func TestSecondFilterOfATypeOnlyWidensItsProof(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "s4client-13", "expected an exported type: true", func(t *testing.T) {
+		c := newMemoryCluster(t)
+		const filter = "&_typeFilter=AllergyIntolerance%3Fclinical-status"
+		request := serverRequest + filter + ":not%3Dinactive,resolved" + filter + "%3Dinactive"
+		c.checkConflicts(c.newRequestImport(1, request, formatPatient(0, "A", 1940)))
+		c.checkExported(true)
+	})
+}
