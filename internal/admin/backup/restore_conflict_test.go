@@ -35,9 +35,13 @@ func TestCopyOfAConditionalWriteGetsNoConflictAfterAMove(t *testing.T) {
 	for _, request := range requests {
 		r.CheckCommand(request, 5, "")
 	}
-	for _, requestID := range []string{"third", "fourth"} { // Versions of the new cluster still get conflicts.
+	checkConflict := func(requestID string) { // Versions of the new cluster still get conflicts.
 		edit := formatEdit(requestID)
 		r.CheckCommand(edit, 0, "")
 		r.CheckCommand(edit+"-other", 6, "")
 	}
+	checkConflict("third")
+	checkConflict("fourth")
+	r.CheckCommand("put edited value", 0, "") // move-conflict: the version of a plain write has no entry.
+	checkConflict("fifth")
 }

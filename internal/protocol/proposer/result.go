@@ -55,8 +55,8 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	if c.request.ID != 0 && current.Generation != 0 && mayBeLost(expected, etag, table) {
 		return nil, ErrEntryEvicted
 	}
-	// Only an entry shows that an ETag is of this cluster. An absence may have been that of the former one.
-	if c.request.ID != 0 && table.HasMoved() && (c.request.ExpectsNoRecord || !hasEntryWithETag(table, expected)) {
+	// The absence or the ETag may be that of the former cluster, where a copy had another ID.
+	if c.request.ID != 0 && table.HasMoved() && (c.request.ExpectsNoRecord || !isOfThisCluster(expected, etag, table)) {
 		return nil, ErrEntryEvicted
 	}
 	if c.request.ID != 0 && c.request.mayPredateTable(etag, table, c.votedTime) {
@@ -111,6 +111,16 @@ func mayBeLost(expected, current wire.Version, table *requesttable.Table) bool {
 		return true
 	}
 	return table.Horizon != wire.Position{} && !hasEntryWithETag(table, expected)
+}
+
+// isOfThisCluster reports whether current or table proves that no cluster with other secrets has had the ETag expected.
+// A chain's origin is a digest of encrypted bytes, except that the chain from an absence has origin 0 in every cluster.
+func isOfThisCluster(expected, current wire.Version, table *requesttable.Table) bool {
+	isInChain := func(etag wire.Version) bool {
+		return expected.GetOrigin() != 0 && etag.GetOrigin() == expected.GetOrigin() && etag.Counter == expected.Counter
+	}
+	return isInChain(current) || hasEntryWithETag(table, expected) ||
+		slices.ContainsFunc(table.Entries, func(entry requesttable.Entry) bool { return isInChain(entry.ETag) })
 }
 
 func hasEntryWithETag(table *requesttable.Table, etag wire.Version) bool {
