@@ -58,6 +58,13 @@ func (t *timeoutClock) endTransfer(now time.Duration) {
 	*t = timeoutClock{stoppedTime: now - t.getTime(now)}
 }
 
+// IsReceivingLargeReply reports whether a reply above MaxSmallBytes is arriving with at least its share of the slowest supported link.
+func (p *Peer) IsReceivingLargeReply() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.clock.Now() < p.timeouts.stoppedUntil
+}
+
 // scheduleCheckLocked makes checkTimeouts run after delay at the latest. A reply does not stop
 // the timer, so a busy Peer sets it about once per timeout, and not once per request.
 func (p *Peer) scheduleCheckLocked(now, delay time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -16,10 +17,10 @@ import (
 type Publisher struct {
 	Store *cluster.Store
 	Key   ed25519.PrivateKey // signs deltas
-	// DownloadTimeout is how long the other exchanges wait for the first download of an unknown list.
+	// DownloadTimeout is the Download.Timeout of an unknown list.
 	DownloadTimeout time.Duration
 
-	listByVersion sync.Map
+	listByVersion sync.Map // has nil for a version that each server must send, so that those downloads need not take turns
 	downloads     DownloadGate
 }
 
@@ -27,6 +28,8 @@ type Publisher struct {
 func (p *Publisher) CacheList(list *revocation.List) {
 	if list.HasContentVersion() {
 		p.listByVersion.Store(list.GetVersion(), list)
+	} else if list != nil {
+		p.listByVersion.LoadOrStore(list.GetVersion(), nil)
 	}
 }
 
@@ -41,8 +44,12 @@ func (p *Publisher) findCachedList(version uint64) *revocation.List {
 func (p *Publisher) ExchangeLists(
 	ctx context.Context, call CallFunc, serverVersion uint64, offered *revocation.List,
 ) (*wire.Reply, *revocation.List, error) {
-	if offered == nil && serverVersion > 0 && p.findCachedList(serverVersion) == nil {
-		defer p.downloads.WaitForFirstDownload(ctx, serverVersion, p.DownloadTimeout)()
+	if offered == nil && serverVersion > 0 {
+		release := p.waitForDownload(ctx, serverVersion)
+		if release == nil {
+			return nil, nil, ctx.Err()
+		}
+		defer release()
 	}
 	base := p.findCachedList(serverVersion)
 	if offered == nil || (base != nil && base.GetVersion() == offered.GetVersion()) {
@@ -56,6 +63,18 @@ func (p *Publisher) ExchangeLists(
 		}
 	}
 	return p.sendUpdate(call, offered.Signed(), offered)
+}
+
+// waitForDownload returns nil if ctx ends first.
+func (p *Publisher) waitForDownload(ctx context.Context, serverVersion uint64) (release func()) {
+	isNeeded := func() bool {
+		_, isKnown := p.listByVersion.Load(serverVersion)
+		return !isKnown
+	}
+	download := Download{IsNeeded: isNeeded, InitialLimit: 1, Faults: p.Store.Map().Faults, Timeout: p.DownloadTimeout}
+	queuedAt := time.Now()
+	getTime := func() time.Duration { return time.Since(queuedAt) }
+	return p.downloads.WaitForAdmission(download, getTime, func(duration time.Duration) bool { return clock.Sleep(ctx, duration) })
 }
 
 // sendUpdate returns the server's list after update. It downloads that list unless its version is that of expected or of a cached one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
@@ -57,6 +58,7 @@ type Caller struct {
 	peers map[string]*peer // by server ID; never iterated
 	// minRoundTrip is the shortest time that any reply has taken, or 0. A liar can only lower it.
 	minRoundTrip time.Duration
+	downloads    *distribution.DownloadGate
 
 	// CheckReply, if set, may turn a valid reply into a failure.
 	CheckReply func(cluster.Server, *wire.Reply) error
@@ -66,7 +68,9 @@ type Caller struct {
 }
 
 // NewCaller returns a Caller over env.
-func NewCaller(env Environment) *Caller { return &Caller{env: env, peers: map[string]*peer{}} }
+func NewCaller(env Environment) *Caller {
+	return &Caller{env: env, peers: map[string]*peer{}, downloads: &distribution.DownloadGate{}}
+}
 
 // GetMinRoundTrip returns 0 before the first reply.
 func (c *Caller) GetMinRoundTrip() time.Duration { return c.minRoundTrip }

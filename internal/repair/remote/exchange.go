@@ -3,12 +3,14 @@ package remote
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // GetServers returns the servers of clusterMap, followed by those that only its previous membership has.
@@ -45,12 +47,8 @@ func (c *Caller) fetchStatusAndExchange(server cluster.Server) (*wire.Reply, err
 	if err != nil || status.Map == store.Map().ID() && status.Control.RevocationVersion == store.Revocations().GetVersion() {
 		return status, err
 	}
-	request, _ := distribution.NewRequest(store, status)
-	reply, err := c.Call(server, request)
+	reply, err := c.runGatedExchange(server, status)
 	if err != nil {
-		return nil, err
-	}
-	if err := distribution.InstallUpdates(store, reply.Control); errors.Is(err, distribution.ErrInvalidUpdate) {
 		return nil, err
 	}
 	if status, err = c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()}); err != nil {
@@ -60,6 +58,36 @@ func (c *Caller) fetchStatusAndExchange(server cluster.Server) (*wire.Reply, err
 		return status, distribution.DeliverList(store, c.newCallFunc(server), reply.Control.RevocationVersion)
 	}
 	return status, nil
+}
+
+// runGatedExchange follows server's status reply, and installs the server's newer documents.
+// A Caller sees no progress of a download, so b+1 run at once, of which one is from a correct server.
+func (c *Caller) runGatedExchange(server cluster.Server, status *wire.Reply) (*wire.Reply, error) {
+	store := c.env.Store()
+	download := distribution.Download{
+		ServerID:     server.ID,
+		IsNeeded:     func() bool { return store.Revocations().GetVersion() < status.Control.RevocationVersion },
+		InitialLimit: store.Map().Faults + 1,
+		Faults:       store.Map().Faults,
+		Timeout:      CallTimeout + getSharedTransferTime(len(store.Revocations().Signed())),
+	}
+	release := c.downloads.WaitForAdmission(download, c.env.Now, func(duration time.Duration) bool {
+		task.Sleep(c.env, duration)
+		return c.env.Err() == nil
+	})
+	if release == nil {
+		return nil, c.env.Err()
+	}
+	defer release()
+	request, _ := distribution.NewRequest(store, status)
+	reply, err := c.Call(server, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := distribution.InstallUpdates(store, reply.Control); errors.Is(err, distribution.ErrInvalidUpdate) {
+		return nil, err
+	}
+	return reply, nil
 }
 
 func (c *Caller) newCallFunc(server cluster.Server) distribution.CallFunc {
