@@ -103,13 +103,18 @@ func (a *acceptedConnection) PrefetchFrames(frames []byte, messages *tlsconn.Mes
 	a.listener.prefetchRecords(wire.PeekRecords(messages.Records[:0], frames))
 }
 
-func (a *acceptedConnection) HandleFrame(body []byte, messages *tlsconn.Messages) error {
+// WaitForShortQueue implements tlsconn.QueueWaiter.
+func (a *acceptedConnection) WaitForShortQueue() {
 	if a.hasLongQueue.Load() {
 		a.hasLongQueue.Store(false)
 		a.listener.finishBatch(&a.requestCount)
 		a.WaitForQueue(maxUnsentReplyBytes)
 		a.batchTime = clock.Now()
 	}
+}
+
+func (a *acceptedConnection) HandleFrame(body []byte, messages *tlsconn.Messages) error {
+	a.WaitForShortQueue()
 	if len(body) == 1 && body[0] == control.KindGrant {
 		return a.issueGrant()
 	}

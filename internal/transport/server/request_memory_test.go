@@ -137,19 +137,40 @@ func TestFullSpoolClosesOnlyTheConnectionOfAFurtherLargeRequest(t *testing.T) {
 	f := newSpoolFixture(t, 0)
 	store := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value}
 	frame := wire.AppendRequest(nil, store)
-	var connections []*tls.Conn
-	for {
-		conn := f.pipes.dialTLS(t)
-		if _, err := conn.Write(frame[:len(frame)-1]); err != nil {
-			break
-		}
-		if connections = append(connections, conn); len(connections)*len(frame) > maxQueuedReplyBytes {
-			t.Fatalf("%d partial requests are admitted without a spool", len(connections))
-		}
+	initialBytes := measureLiveHeapBytes()
+	connections := make([]*tls.Conn, 2*maxQueuedReplyBytes/wire.MaxValueBytes)
+	for index := range connections {
+		connections[index] = f.pipes.dialTLS(t)
+		must(connections[index].Write(frame[:len(frame)-1]))
+		waitUntil(t, "the open connections' partial requests fit in the budget", func() bool {
+			return len(f.listConnections())*len(frame) <= maxQueuedReplyBytes
+		})
+	}
+	if heldBytes := measureLiveHeapBytes() - initialBytes; heldBytes > maxQueuedReplyBytes {
+		t.Errorf("partial requests hold %d MiB, expected at most %d", heldBytes>>20, maxQueuedReplyBytes>>20)
 	}
 	small, conn := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value[:wire.MaxSmallValueBytes]}, f.pipes.dialTLS(t)
 	must(conn.Write(wire.AppendRequest(nil, small)))
 	f.requireReplies(t, conn, small)
 	must(connections[0].Write(frame[len(frame)-1:]))
 	f.requireReplies(t, connections[0], store)
+}
+
+// Each client sends a large Store behind a Read whose reply it does not accept yet.
+func TestSpooledRequestStaysOnTheDiskWhileItWaitsForTheQueue(t *testing.T) {
+	f := newSpoolFixture(t, spool.MaxFileCount)
+	read, store := &wire.Request{Kind: wire.KindRead, ID: 1}, &wire.Request{Kind: wire.KindStore, ID: 2, Value: f.value}
+	frame := wire.AppendRequest(nil, store)
+	initialBytes := measureLiveHeapBytes()
+	connections := make([]*tls.Conn, 2*maxQueuedReplyBytes/wire.MaxValueBytes)
+	for index := range connections {
+		connections[index] = f.pipes.dialTLS(t)
+		must(connections[index].Write(wire.AppendRequest(nil, read)))
+		must(connections[index].Write(frame))
+	}
+	if heldBytes := measureLiveHeapBytes() - initialBytes; heldBytes > 2*maxQueuedReplyBytes {
+		t.Errorf("replies and waiting requests hold %d MiB, expected at most %d", heldBytes>>20, 2*maxQueuedReplyBytes>>20)
+	}
+	last := connections[len(connections)-1] // Its reply is in the spool, so it is never evicted as a stalled reader.
+	f.requireReplies(t, last, read, store)
 }

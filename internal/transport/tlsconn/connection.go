@@ -33,7 +33,7 @@ const (
 // ErrIdle ends a connection that the server has evicted. The client then reconnects only on demand.
 var ErrIdle = errors.New("the server closed the connection as idle")
 
-// ErrInputBudget ends a connection whose frame fits neither in the InputBudget nor in its spool.
+// ErrInputBudget ends a connection whose frame fits neither in the InputBudget nor in its spool, and arrives too slowly.
 var ErrInputBudget = errors.New("the budget for partly received frames is full")
 
 // Endpoint is the client or server logic above a connection. The reading goroutine calls it.
@@ -45,6 +45,12 @@ type Endpoint interface {
 	PrefetchFrames(frames []byte, messages *Messages)
 	// HandleFrame must not retain body. An error closes the connection.
 	HandleFrame(body []byte, messages *Messages) error
+}
+
+// QueueWaiter is an Endpoint whose HandleFrame may wait for the connection's queue.
+type QueueWaiter interface {
+	// WaitForShortQueue returns once HandleFrame would not wait.
+	WaitForShortQueue()
 }
 
 // Conn carries frames over one network connection, at either end. Frames may be queued before its handshake.
@@ -68,6 +74,7 @@ type Conn struct {
 	// Owned by the reading goroutine.
 	partialFrame      []byte // only the header while spooledInput is set
 	spooledInput      *spool.File
+	overflowInput     *overflowFrame
 	chargedInputBytes int
 
 	partialBytes atomic.Int32 // len(partialFrame), for timeouts

@@ -1,7 +1,6 @@
 package tlsconn
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -18,11 +17,12 @@ const (
 )
 
 // InputBudget bounds the memory of the partly received frames above MaxUnchargedBytes, for several connections.
-// A frame beyond it goes to Spool. If that is full too, the frame's connection fails.
+// A frame beyond it goes to Spool. If that has no file for it, it goes to the overflow.
 type InputBudget struct {
 	Spool *spool.Spool // may be nil
 
 	chargedBytes atomic.Int64
+	overflow     inputOverflow
 	loadMutex    sync.Mutex // Frames that end together must not all allocate their memory and then wait for the disk.
 }
 
@@ -58,7 +58,8 @@ func (c *Conn) admitPartialFrame(frameBytes int) (err error) {
 		return nil
 	}
 	if c.spooledInput, err = c.InputBudget.Spool.CreateFile(frameBytes); err != nil {
-		return fmt.Errorf("%w: a frame of %d bytes: %w", ErrInputBudget, frameBytes, err)
+		c.overflowInput = c.InputBudget.overflow.addFrame(c, err)
+		return nil
 	}
 	return c.spooledInput.AppendBytes(c.partialFrame)
 }
@@ -68,6 +69,9 @@ func (c *Conn) takeSpooledFrame(plaintext []byte) (body, rest []byte, err error)
 	takenBytes := min(c.spooledInput.GetMissingBytes(), len(plaintext))
 	if err := c.spooledInput.AppendBytes(plaintext[:takenBytes]); err != nil || c.spooledInput.GetMissingBytes() > 0 {
 		return nil, nil, err
+	}
+	if waiter, isWaiter := c.endpoint.(QueueWaiter); isWaiter {
+		waiter.WaitForShortQueue() // No budget covers the loaded frame.
 	}
 	frame, err := c.InputBudget.loadFrame(c.spooledInput)
 	if err != nil {
@@ -87,5 +91,9 @@ func (c *Conn) releaseInput() {
 	if c.spooledInput != nil {
 		c.spooledInput.Close()
 		c.spooledInput = nil
+	}
+	if c.overflowInput != nil {
+		c.InputBudget.overflow.removeFrame(c.overflowInput)
+		c.overflowInput = nil
 	}
 }

@@ -137,6 +137,9 @@ func (c *Conn) takeFrame(plaintext []byte) (body, rest []byte, err error) {
 	if cap(c.partialFrame)-len(c.partialFrame) < takenBytes {
 		// Capacity follows the bytes received, not the length that the header claims.
 		c.partialFrame = slices.Grow(c.partialFrame, min(missingBytes, 3*(len(c.partialFrame)+takenBytes)))
+		if c.overflowInput != nil {
+			c.InputBudget.overflow.chargeFrame(c.overflowInput, cap(c.partialFrame))
+		}
 	}
 	c.partialFrame = append(c.partialFrame, plaintext[:takenBytes]...)
 	if body, frameBytes, err = wire.SplitFrame(c.partialFrame); body != nil {
