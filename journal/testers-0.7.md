@@ -89,7 +89,6 @@ No second reader has checked the two copies.
 - **Writes:** Two load processes exited once beside liars, without logs; seven further runs did not show it. A writer's fast clock may date a move's refusal ahead.
   `TestContendingEditsBesideFaultsBlockNoReads` misses its limit with 1 of 12 other seeds. 24 more bytes in a Query's reply [make two pinned tests fail](bugs/plain-write-dropped-the-stamp.md).
 - **Disks:** `settle` shows no trace of a missed write. Two liars may keep `status` failing. `recover` can name a server that was down for under 5 s of a listing.
-- **Transport:** A spooled request that waits for the queue holds its frame outside every budget. A frozen file system blocks a connection's reader in the spool.
 - **Erasure:** A power loss during an archive's flush; repeating erasures one at a time can double the list.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
   An allergy whose new version has a contained patient is removed with exit code 0.

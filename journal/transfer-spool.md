@@ -11,6 +11,7 @@ A workstation's frame for which the budget has no room goes to an unlinked file 
 
 - The file has a checksum in memory. A frame that the disk has changed never ends, and its connection closes, so a bad disk neither changes a request nor makes the server look like a liar.
 - The spool takes at most half of the space above the storage's reserves, and so none on a full disk.
+- A request for which the spool has no file [stays in memory if it is fast](bugs/slow-uploads-deny-large-writes-without-a-spool.md).
 - Only a request's own goroutine waits for the spool. A Prepare's reply may come from a shared goroutine, and is still refused.
 - The files hold what the wire holds inside TLS: encrypted values and hashed record IDs. Nothing is synced, and nothing has a name after a restart.
 
@@ -41,3 +42,6 @@ The slow reads probably take longer because no server refuses their second copie
 ## Cost
 
 One write and one read of the page cache for each spooled frame, and 512 more reserved file descriptors. No format has changed.
+
+On a frozen file system, a connection whose request is being spooled reads nothing further, so its small reads wait too. By the code, that reader holds only the spool's two locks, which no other kind of request takes.
+For that one client the server is then a paused one, which the quorums mask, and its Store could not have finished anyway. This has not been run.

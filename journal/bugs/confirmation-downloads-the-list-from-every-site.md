@@ -8,6 +8,6 @@
   An agent or `cluster apply` installs a list that arrives after its request's timeout, so its next exchange needs no download.
 - **Test:** `TestConfirmationDownloadsALargeListOnce`, `TestConfirmationOutlastsAStalledDownload` and `TestConfirmationRequestsTheRevocationListFromOneSiteAtATime` in internal/coordinator, and `TestHostWithASmallListDownloadsALargeOneOverASlowLink` in internal/repair/remote.
   With 60 sites, 2.7 MB and 10 Mbit/s on a loaded machine, 3 of 3 `get` calls succeed, against 0 of 3. They take 10.1 to 10.3 s, so the default timeout has no margin.
-- **Cost:** A client that has missed a revocation needs one more round trip, and a first server that stalls delays it by up to 5 s.
-- **What remains:** A download that needs over half of the timeout then shares the link with the other servers' copies. A client cannot tell that from a liar that trickles its list. `TestConfirmationDownloadsALargeListOnceOverASlowLink` is an expected failure.
+- **Cost:** A client that has missed a revocation needs one more round trip, and a first server that trickles its list delays it by up to 5 s. [A stalled one](one-failed-download-releases-all-others.md) is replaced sooner.
+- **What remains:** A download that needs over half of the timeout then shares the link with b other servers' copies. A client cannot tell that from a liar that trickles its list. `TestConfirmationDownloadsALargeListOnceOverASlowLink` is an expected failure.
 - **Failed attempts:** The first fix applied only to clients whose own list exceeded 64 KiB, because it cost every confirmation a round trip.
