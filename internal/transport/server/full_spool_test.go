@@ -1,10 +1,14 @@
 package server
 
 import (
+	"fmt"
 	"testing"
 
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
+
+var otherClientCredentials = must(authority.NewCredentials(pki.Identity{ID: "client-2", Role: pki.RoleClient}))
 
 // s3spool-2: a nearly full disk still accepts values, but leaves the spool no space. Each slow client withholds the last byte of its Store.
 func TestSlowUploadsLeaveRoomForAFastOneWithoutASpool(t *testing.T) {
@@ -16,14 +20,14 @@ func TestSlowUploadsLeaveRoomForAFastOneWithoutASpool(t *testing.T) {
 			break
 		}
 	}
-	conn := f.pipes.dialTLS(t)
+	conn := f.pipes.dialTLSAs(t, otherClientCredentials)
 	if _, err := conn.Write(frame); err != nil {
 		t.Fatalf("the fast upload failed: %v", err)
 	}
 	f.requireReplies(t, conn, store)
 }
 
-// s3spool-2: slow clients whose connections were closed begin their uploads again while the fast one runs.
+// s3spool-2: further slow uploads begin while the fast one runs.
 func TestNewSlowUploadsDoNotDisplaceAFastOneWithoutASpool(t *testing.T) {
 	f := newSpoolFixture(t, 0)
 	store := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value}
@@ -34,9 +38,22 @@ func TestNewSlowUploadsDoNotDisplaceAFastOneWithoutASpool(t *testing.T) {
 		}
 	}
 	startSlowUploads()
-	conn := f.pipes.dialTLS(t)
+	conn := f.pipes.dialTLSAs(t, otherClientCredentials)
 	must(conn.Write(frame[:len(frame)/2]))
 	startSlowUploads()
 	must(conn.Write(frame[len(frame)/2:]))
 	f.requireReplies(t, conn, store)
+}
+
+// s3spool-2
+func TestUploadsOfManyClientsStayWithinTheBudgetWithoutASpool(t *testing.T) {
+	f := newSpoolFixture(t, 0)
+	frame := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value})
+	for index := range 2 * maxQueuedReplyBytes / wire.MaxValueBytes {
+		credentials := must(authority.NewCredentials(pki.Identity{ID: fmt.Sprint("ward-", index), Role: pki.RoleClient}))
+		must(f.pipes.dialTLSAs(t, credentials).Write(frame[:len(frame)-1]))
+		waitUntil(t, "the open connections' partial requests fit in the budget", func() bool {
+			return len(f.listConnections())*len(frame) <= maxQueuedReplyBytes
+		})
+	}
 }

@@ -37,11 +37,13 @@ func (l *pipeListener) Close() error {
 
 func (l *pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
-func (l *pipeListener) dialTLS(t *testing.T) *tls.Conn {
+func (l *pipeListener) dialTLS(t *testing.T) *tls.Conn { return l.dialTLSAs(t, clientCredentials) }
+
+func (l *pipeListener) dialTLSAs(t *testing.T, credentials *pki.Credentials) *tls.Conn {
 	clientEnd, serverEnd := net.Pipe()
 	t.Cleanup(func() { clientEnd.Close() })
 	l.connections <- serverEnd
-	conn := tls.Client(clientEnd, tlsconn.ConfigureTLS(clientCredentials.NewClientTLSConfig(serverID, pki.RoleServer, nil)))
+	conn := tls.Client(clientEnd, tlsconn.ConfigureTLS(credentials.NewClientTLSConfig(serverID, pki.RoleServer, nil)))
 	if err := conn.Handshake(); err != nil {
 		t.Fatal(err)
 	}
@@ -137,17 +139,15 @@ func TestFullSpoolClosesOnlyTheConnectionOfAFurtherLargeRequest(t *testing.T) {
 	f := newSpoolFixture(t, 0)
 	store := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value}
 	frame := wire.AppendRequest(nil, store)
-	initialBytes := measureLiveHeapBytes()
-	connections := make([]*tls.Conn, 2*maxQueuedReplyBytes/wire.MaxValueBytes)
-	for index := range connections {
-		connections[index] = f.pipes.dialTLS(t)
-		must(connections[index].Write(frame[:len(frame)-1]))
-		waitUntil(t, "the open connections' partial requests fit in the budget", func() bool {
-			return len(f.listConnections())*len(frame) <= maxQueuedReplyBytes
-		})
-	}
-	if heldBytes := measureLiveHeapBytes() - initialBytes; heldBytes > maxQueuedReplyBytes {
-		t.Errorf("partial requests hold %d MiB, expected at most %d", heldBytes>>20, maxQueuedReplyBytes>>20)
+	var connections []*tls.Conn
+	for {
+		conn := f.pipes.dialTLS(t)
+		if _, err := conn.Write(frame[:len(frame)-1]); err != nil {
+			break
+		}
+		if connections = append(connections, conn); len(connections)*len(frame) > maxQueuedReplyBytes {
+			t.Fatalf("%d partial requests are admitted without a spool", len(connections))
+		}
 	}
 	small, conn := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value[:wire.MaxSmallValueBytes]}, f.pipes.dialTLS(t)
 	must(conn.Write(wire.AppendRequest(nil, small)))

@@ -33,7 +33,7 @@ const (
 // ErrIdle ends a connection that the server has evicted. The client then reconnects only on demand.
 var ErrIdle = errors.New("the server closed the connection as idle")
 
-// ErrInputBudget ends a connection whose frame fits neither in the InputBudget nor in its spool, and arrives too slowly.
+// ErrInputBudget ends a connection whose frame fits neither in the InputBudget nor in its spool, and that the overflow has refused or displaced.
 var ErrInputBudget = errors.New("the budget for partly received frames is full")
 
 // Endpoint is the client or server logic above a connection. The reading goroutine calls it.

@@ -1,6 +1,7 @@
 package tlsconn
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -58,7 +59,9 @@ func (c *Conn) admitPartialFrame(frameBytes int) (err error) {
 		return nil
 	}
 	if c.spooledInput, err = c.InputBudget.Spool.CreateFile(frameBytes); err != nil {
-		c.overflowInput = c.InputBudget.overflow.addFrame(c, err)
+		if c.overflowInput = c.InputBudget.overflow.addFrame(c, err); c.overflowInput == nil {
+			return fmt.Errorf("%w: a frame of %d bytes: %w", ErrInputBudget, frameBytes, err)
+		}
 		return nil
 	}
 	return c.spooledInput.AppendBytes(c.partialFrame)
