@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -56,4 +57,17 @@ func TestUploadsOfManyClientsStayWithinTheBudgetWithoutASpool(t *testing.T) {
 			return len(f.listConnections())*len(frame) <= maxQueuedReplyBytes
 		})
 	}
+}
+
+// What remains of s3spool-2.
+func TestSlowUploadsFinishWithoutASpool(t *testing.T) {
+	knownbug.ExpectFailure(t, "s3spool-2", "a slow upload failed", func(t *testing.T) {
+		f := newSpoolFixture(t, 0)
+		frame := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value})
+		for range maxQueuedReplyBytes / wire.MaxValueBytes {
+			if _, err := f.pipes.dialTLS(t).Write(frame[:len(frame)-1]); err != nil {
+				t.Fatalf("a slow upload failed: %v", err)
+			}
+		}
+	})
 }
