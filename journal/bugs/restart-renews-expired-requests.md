@@ -13,4 +13,6 @@
   a restart of most members, together with a forward step of their clocks and the writer's, expires a tag or a wildcard early. Its readings equal those of a plain restart after an idle period, so no rule of the clients can serve both.
 - **Rejected on paper:** A running time that each server saves. It omits the downtime, and it jumps forward when a current disk follows its own snapshot. One such member and b liars would then expire IDs under correct clocks.
 - **What remains:** The variant, and the tags of a backup or of a table without a stamp. Those have no offset, so one slow clock would expire them. A tag that had not expired at the first write after a restart stays for up to 15 more minutes.
+- **Rejected on paper for the variant:** An export that omits restored entries from its marker. After the restore of a recent backup and a move, a copy would then apply twice.
+  A cutoff at the restore, by the backup's times. A writer of release 0.6.0 with a slow clock may have dated those, so an equal create would add a second order. Both trade 15 minutes of refusals for a wrong answer.
 - **Tests:** restarted_members_test.go in internal/protocol/requesttable. `TestRestoreDoesNotRenewTheRefusalOfASecondMove` and `TestTagOutlastsARestartWithAStepOfAllClocks` are expected failures.
