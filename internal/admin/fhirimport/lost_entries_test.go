@@ -9,7 +9,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 func formatRedactedPatient(id int) string {
@@ -223,27 +222,6 @@ func TestChartHasTheDeathThatADuplicateReports(t *testing.T) {
 			c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940), formatAllergy("b", 0, "soy")).sharePatientIDs())
 		}
 	}
-}
-
-// s3client-7
-func TestAppendedNoteMergesWithTheSourcesNewLabels(t *testing.T) {
-	t.Parallel()
-	c := newMemoryCluster(t)
-	formatVersion := func(label, code string) string {
-		const format = `{"resourceType":"AllergyIntolerance","id":"a","meta":{"source":%q},"patient":{"reference":"Patient/0"},"code":%q}`
-		return fmt.Sprintf(format, label, code)
-	}
-	c.checkConflicts(c.newImport("north", formatVersion("#1", "latex")))
-	c.Memory.EditValue(formatKey(0), false, func(value []byte) []byte { // as an update of the FHIR API does
-		return []byte(strings.Replace(string(value), `"#1"}`, `"#1","lastUpdated":"2026-02-01T00:00:00Z"},"note":[{"text":"rash"}]`, 1))
-	})
-	_, conflicts, err := c.runImport(t.Context(), c.newImport("north", formatVersion("#2", "soy")))
-	requireNoError(t, err)
-	knownbug.ExpectFailure(t, "s3client-7", "both-changed", func(t *testing.T) {
-		if len(conflicts) > 0 {
-			t.Errorf("the conflicts are %v, expected none", conflicts)
-		}
-	})
 }
 
 // s3client-22

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -36,6 +37,17 @@ type ManifestFile struct {
 	URL   string `json:"url"`
 	Type  string `json:"type"`  // of every line; empty if it is unknown
 	Count *int64 `json:"count"` // of the lines; nil if it is unknown
+	// FileSize is the number of bytes as a JSON number or string, or empty.
+	FileSize jsontext.Value `json:"fileSize"`
+}
+
+// getSizeBytes returns 0 unless FileSize is an integer.
+func (f ManifestFile) getSizeBytes() int64 {
+	sizeBytes, err := strconv.ParseInt(strings.Trim(string(f.FileSize), `"`), 10, 64)
+	if err != nil {
+		return 0
+	}
+	return sizeBytes
 }
 
 // manifestJSON has the members of a manifest that import uses.

@@ -80,12 +80,7 @@ func replaceNotes(members rawjson.Object, notes []jsontext.Value) []byte {
 // HasSameLabels reports whether the members meta of two resources differ at most in lastUpdated and versionId,
 // which every server sets by itself.
 func HasSameLabels(first, second []byte) bool {
-	encodeLabels := func(resource []byte) jsontext.Value {
-		meta := rawjson.SplitObject(rawjson.FindValue(resource, "meta"))
-		isVersion := func(m rawjson.Member) bool { return m.Name == "lastUpdated" || m.Name == "versionId" }
-		return slices.DeleteFunc(meta, isVersion).Append(nil)
-	}
-	return isSameJSON(encodeLabels(first), encodeLabels(second))
+	return isSameJSON(getLabels(first).Append(nil), getLabels(second).Append(nil))
 }
 
 func isSameJSON(first, second jsontext.Value) bool {

@@ -127,6 +127,10 @@ func (r *reader) readFile(fileIndex int, byteCounter io.Writer, submitBatch func
 		return err
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
 	lines, err := newLineReader(io.TeeReader(file, optionalWriter{byteCounter}))
 	if err != nil {
 		r.addProblem(newPosition(fileIndex, 1), err)
@@ -138,7 +142,7 @@ func (r *reader) readFile(fileIndex int, byteCounter io.Writer, submitBatch func
 		at := newPosition(fileIndex, lines.lineNumber)
 		if err != nil {
 			if errors.Is(err, io.EOF) {
-				err = r.checkFileEnd(r.getManifestFile(fileIndex), lines)
+				err = r.checkFileEnd(r.getManifestFile(fileIndex), info, lines)
 			}
 			if err != nil {
 				r.addProblem(at, err)
@@ -160,8 +164,8 @@ func (r *reader) getManifestFile(fileIndex int) ManifestFile {
 	return r.options.ManifestFiles[r.problems.paths[fileIndex]]
 }
 
-// checkFileEnd looks for lost lines, once lines has reached the end of the file that declared describes.
-func (r *reader) checkFileEnd(declared ManifestFile, lines *lineReader) error {
+// checkFileEnd looks for lost lines, once lines has reached the end of the file that declared and info describe.
+func (r *reader) checkFileEnd(declared ManifestFile, info os.FileInfo, lines *lineReader) error {
 	switch {
 	case declared.Count != nil && *declared.Count != lines.lineCount:
 		return fmt.Errorf("the file has %d resources, and its count in the manifest is %d; download it again",
@@ -171,6 +175,10 @@ func (r *reader) checkFileEnd(declared ManifestFile, lines *lineReader) error {
 		return errors.New("the file is empty, as after a failed download; set its count in the manifest to 0 if that is intended")
 	case lines.lineCount == 0:
 		return errors.New("the file is empty, as after a failed download; omit it if that is intended")
+	// A larger file proves nothing, because the size may be that of a compressed download.
+	case !lines.isGzip && info.Mode().IsRegular() && info.Size() < declared.getSizeBytes():
+		return fmt.Errorf("the file has %d bytes, and its fileSize in the manifest is %d; download it again, "+
+			"or set its count in the manifest if you have converted the file", info.Size(), declared.getSizeBytes())
 	case !lines.isGzip:
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

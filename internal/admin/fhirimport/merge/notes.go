@@ -8,15 +8,16 @@ import (
 
 // This file merges a source's change with the notes that clients have appended. See journal/withheld-changes.md.
 
-// hasUneditedMeta reports whether the meta of entry has nothing that replacing it with that of text would lose.
-func hasUneditedMeta(entry *fhir.Entry, base fhir.Digest, text []byte) bool {
-	meta := getDigest(entry).Meta
-	return meta == base.Meta || meta == [4]byte{} || fhir.HasSameLabels(entry.GetResource(), text)
+// hasUneditedMeta reports whether the meta of entry has nothing that replacing it with that of change would lose.
+func (m *merger) hasUneditedMeta(entry *fhir.Entry, base fhir.Digest, change Change) bool {
+	meta, previous := getDigest(entry).Meta, m.Ledger.Rows[change.Name].State
+	return meta == base.Meta || meta == [4]byte{} || fhir.HasSameLabels(entry.GetResource(), change.Text) ||
+		fhir.HasLabelsOfBase(entry.GetResource(), base, previous.UpdatedAt, previous.VersionNumber, change.Text)
 }
 
 // mergeNotes applies change to entry and reports true, if clients have only appended notes to the version base.
 func (m *merger) mergeNotes(entry *fhir.Entry, base fhir.Digest, change Change) bool {
-	if entry == nil || !entry.HasSource() || change.Text == nil || !hasUneditedMeta(entry, base, change.Text) {
+	if entry == nil || !entry.HasSource() || change.Text == nil || !m.hasUneditedMeta(entry, base, change) {
 		return false
 	}
 	added, isFound := fhir.FindAddedNotes(entry.GetResource(), base, m.provenance.HasNotationEdit)
