@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/rawjson"
 )
@@ -97,10 +95,21 @@ func FindPatients(resourceType string, members rawjson.Object, baseURL string) (
 
 // containsTarget reports whether a reference names a contained resource. That has no identity, and so no list.
 func containsTarget(members rawjson.Object, text string) bool {
-	id, ok := strings.CutPrefix(text, "#")
-	return ok && slices.ContainsFunc(rawjson.SplitArray(members.GetValue("contained")), func(contained jsontext.Value) bool {
-		return rawjson.SplitObject(contained).GetString("id") == id
-	})
+	return findContainedTarget(members, text) != nil
+}
+
+// findContainedTarget returns the members of the contained resource that the reference text names, or nil.
+func findContainedTarget(members rawjson.Object, text string) rawjson.Object {
+	id, isContained := strings.CutPrefix(text, "#")
+	if !isContained {
+		return nil
+	}
+	for _, contained := range rawjson.SplitArray(members.GetValue("contained")) {
+		if target := rawjson.SplitObject(contained); target.GetString("id") == id {
+			return target
+		}
+	}
+	return nil
 }
 
 // parseSubjects returns the patients among texts, the references in the member called name.
@@ -142,16 +151,44 @@ func hasUnresolvedPatient(resourceType string, members rawjson.Object) bool {
 	})
 }
 
-// hasUntypedParticipant reports whether a participant has no type and only a URN, an identifier or a display.
-// That may be a patient, who matters unless a subject decides the lists.
-func hasUntypedParticipant(resourceType string, members rawjson.Object) bool {
-	isUntyped := func(element rawjson.Object) bool {
-		text := element.GetString("reference")
-		return element.GetString("type") == "" && (text == "" || strings.HasPrefix(text, "urn:"))
+// mayHaveOtherPatients reports whether a reference that decides the resource's lists names no chart, although its
+// target may be one of the source's patients. Only a subject that is literal, or a participant that is a patient of the
+// server at baseURL or is known to have another type, shows that the resource has left a list.
+func mayHaveOtherPatients(resourceType string, members rawjson.Object, baseURL string) bool {
+	subjectNames := subjectMembers
+	if resourceType == "ResearchSubject" {
+		subjectNames = []string{"individual"}
 	}
-	hasUntyped := func(path string) bool { return slices.ContainsFunc(collectElements(members, path), isUntyped) }
-	hasMember := func(name string) bool { return len(members.CollectValues(name)) > 0 }
-	return slices.ContainsFunc(participantPaths[resourceType], hasUntyped) && !slices.ContainsFunc(subjectMembers, hasMember)
+	for _, name := range subjectNames {
+		if texts := collectReferences(members, name); len(texts) > 0 {
+			return slices.ContainsFunc(texts, func(text string) bool { return ParseReference(text).Name == "" })
+		}
+	}
+	mayBePatient := func(element rawjson.Object) bool {
+		if target := ParseReference(element.GetString("reference")); target.Name != "" {
+			return target.isPatient() && target.isExternal(baseURL)
+		}
+		targetType := findTargetType(members, element)
+		return !IsValidType(targetType) || targetType == patientType
+	}
+	return slices.ContainsFunc(participantPaths[resourceType], func(path string) bool {
+		return slices.ContainsFunc(collectElements(members, path), mayBePatient)
+	})
+}
+
+// findTargetType returns the type that element, a reference that is not literal, states for its target, or "".
+// members are those of the resource that has element.
+func findTargetType(members, element rawjson.Object) string {
+	text := element.GetString("reference")
+	if target := findContainedTarget(members, text); target != nil {
+		return target.GetString("resourceType")
+	}
+	typeURL := element.GetString("type")
+	if searchPath, _, isSearch := strings.Cut(text, "?"); isSearch && typeURL == "" {
+		typeURL = searchPath
+	}
+	_, targetType := cutLastSegment(typeURL)
+	return targetType
 }
 
 // collectReferences returns the member reference, or "", of each element at path.

@@ -107,7 +107,7 @@ type Resource struct {
 	IsExcluded    bool // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
 	// IsIncomplete means that the resource lacks content or a resolvable patient, so no list may take this version.
 	IsIncomplete bool
-	// MayHaveOtherPatients means that Keys may lack a participant, so the resource is no reason to remove an entry.
+	// MayHaveOtherPatients means that Keys may lack a subject or a participant, so the resource is no reason to remove an entry.
 	MayHaveOtherPatients bool
 	Patients             []string // for each of Keys, the source's ID of the patient that puts the resource there
 	// MappedPatients has the source's ID for each reference of Text that a patient map has given a chart, in their order.
@@ -184,7 +184,7 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 		return Resource{}, err
 	}
 	resource.IsIncomplete = resource.IsIncomplete || (mayBeListed && hasUnresolvedPatient(resourceType, members))
-	resource.MayHaveOtherPatients = hasUntypedParticipant(resourceType, members)
+	resource.MayHaveOtherPatients = mayHaveOtherPatients(resourceType, members, options.BaseURL)
 	resource.VersionNumber = ParseVersionNumber(rawjson.SplitObject(members.GetValue("meta")).GetString("versionId"))
 	resource.inputHash = binary.BigEndian.Uint64(digest.Content[:])
 	if err := checkCompleteness(resourceType, members, mayBeListed); err != nil {
