@@ -7,4 +7,5 @@
   Lists with an open conflict or a resolution count too, apart from the `Patient`, whose resolution may take the client's person back. `compareUnnamedPatients` then judges those charts' patients as if the export had named them.
 - **Rejected:** Comparing every bound patient whenever an export has a Medication or a deletion. Each nightly increment would read every `Patient` of the source.
 - **Cost:** One more pass over the sorted names. For each such chart, import reads its chart shard and its `Patient`, and its patient's shard again.
+  A dry run of one Medication in 3,000 charts took 6.8 to 7.1 CPU seconds instead of 4.3 to 4.6, in three alternating runs on a busy machine.
 - **Tests:** `TestIncrementWithOnlyAMedicationComparesTheClientsPatient` and `TestRemovalComparesTheClientsPatient`. The tester's script passes on real processes.

@@ -7,6 +7,7 @@
   The export's identity is unaffected, because it comes from the input. Importing the export with the confirmation or the corrected map gives the reference its chart. The same holds without a map.
   A `Patient` keeps its references to a blocked patient's bound chart, because another text would reopen a resolved merge.
 - **Cost:** A complete export during a block updates each resource that names the blocked patient, and so does the next one after it. While a source without a map has a blocked patient, import parses each resource once more.
+  With that and the fix of s3late-3, a dry run of 36,000 resources took 11.3 to 12.0 CPU seconds instead of 10.6 to 11.5, in three alternating runs on a busy machine.
 - **Open:** A reference that is imported before any resource of its patient follows the map. That import has the same input and state whether the row is right or wrong.
   Withholding every reference to an unbound patient would leave correct ones unresolved, and a merge into such a chart unmarked. A later block cannot find the reference, because no record lists a patient's mentions.
 - **Tests:** `TestReferenceToABlockedPatientNamesNoChart` and the others in `blocked_references_test.go`. `TestReferenceFromBeforeThePatientsBlockNamesNoChart` is expected to fail.
