@@ -11,7 +11,7 @@
 - A link to a patient that the map lacks, or whose claim is blocked, leads to that patient's bound chart. A chart without a patient is marked too, because any writer may add one.
 - The chart under which the conflict is stored is marked only if it has admitted the patient with the link. That patient's bound chart always is.
 - A link names the chart that its patient had then. So the present charts of both charts' former patients are marked too.
-- The marks precede the merges of an import or an undo. They are in the `MarkedKeys` of the source's patient in that chart, or else of the patient that has the link. So they are [tracked after a restore](untracked-marks.md), and no format changes.
+- The marks precede the merges of an import or an undo. They are in the `MarkedKeys` of the source's patient in that chart, or else of the patient that has the link. So they are [tracked after a restore](untracked-marks.md), and the layout of no record changes. A shard with such marks has [format 5](bugs/earlier-release-clears-the-marks-of-a-merge.md).
 - Every command visits every open conflict, and afterwards clears each mark that it has not renewed.
 
 `TestEveryStatedLinkMarksBothChartsUntilItIsResolved` combines eight ways to state a link with three to withdraw it. The first design fails all 24.

@@ -90,5 +90,5 @@ No second reader has checked the two copies.
   `TestContendingEditsBesideFaultsBlockNoReads` misses its limit with 1 of 12 other seeds. 24 more bytes in a Query's reply [make two pinned tests fail](bugs/plain-write-dropped-the-stamp.md).
 - **Disks:** `settle` shows no trace of a missed write. Two liars may keep `status` failing. `recover` can name a server that was down for under 5 s of a listing.
 - **Erasure:** A power loss during an archive's flush; repeating erasures one at a time can double the list.
-- **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value. An import by release 0.6.0 clears the marks of an open merge.
+- **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value.
   `appendReachableMedications` is quadratic in a chain of ingredients.

@@ -15,6 +15,9 @@ import (
 const (
 	First   = 1
 	Current = 4
+	// LastingMarks has the layout of Current. Release 0.6.0 refuses it, so a shard has it while that release would
+	// wrongly clear its marks.
+	LastingMarks = 5
 )
 
 // maxStateBytes limits the decompressed size of a value.
@@ -32,8 +35,8 @@ var (
 
 // DecodeValue passes the gob stream of value to decode, and returns the stream's size.
 func DecodeValue(value []byte, decode func(format byte, decoder *gob.Decoder) error) (encodedBytes int, err error) {
-	if len(value) == 0 || value[0] < First || value[0] > Current {
-		return 0, fmt.Errorf("the value does not begin with a format version from %d to %d", First, Current)
+	if len(value) == 0 || value[0] < First || value[0] > LastingMarks {
+		return 0, fmt.Errorf("the value does not begin with a format version from %d to %d", First, LastingMarks)
 	}
 	format, encoded := value[0], value[1:]
 	if format != First {
@@ -45,7 +48,10 @@ func DecodeValue(value []byte, decode func(format byte, decoder *gob.Decoder) er
 }
 
 // EncodeValue returns a value in the current format.
-func EncodeValue(stored any) ([]byte, error) {
+func EncodeValue(stored any) ([]byte, error) { return EncodeFormat(stored, Current) }
+
+// EncodeFormat returns a value in format, which is Current or LastingMarks.
+func EncodeFormat(stored any, format byte) ([]byte, error) {
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(stored); err != nil {
 		return nil, err
@@ -53,7 +59,7 @@ func EncodeValue(stored any) ([]byte, error) {
 	if encoded.Len() > maxStateBytes {
 		return nil, fmt.Errorf("the state has %d bytes, expected at most %d", encoded.Len(), maxStateBytes)
 	}
-	value := compressor.EncodeAll(encoded.Bytes(), []byte{Current})
+	value := compressor.EncodeAll(encoded.Bytes(), []byte{format})
 	if len(value) > wire.MaxValueBytes { // Removing a repeated field from a state that has fitted can cause this.
 		value = entropyCompressor.EncodeAll(encoded.Bytes(), value[:1])
 	}

@@ -45,8 +45,11 @@ func DecodeState[T any, P StoredState[T]](record envelope.Plaintext) (state T, e
 	return state, encodedBytes, err
 }
 
-// EncodeState returns the value of a record that holds state.
+// EncodeState returns the value of a record that holds state. A state with the method SelectFormat chooses its format.
 func EncodeState[T any, P StoredState[T]](state P) ([]byte, error) {
+	if selector, isSelector := any(state).(interface{ SelectFormat() byte }); isSelector {
+		return stateformat.EncodeFormat(state.ConvertToStored(), selector.SelectFormat())
+	}
 	return stateformat.EncodeValue(state.ConvertToStored())
 }
 

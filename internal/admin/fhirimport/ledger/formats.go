@@ -5,7 +5,7 @@
 // them, so they can change freely.
 package ledger
 
-// The types in this file serve the formats 2 to 4. A field that a format lacks decodes as zero.
+// The types in this file serve the formats 2 to 5. A field that a format lacks decodes as zero.
 
 // RunCount is the number of runs whose undo logs a shard keeps.
 const RunCount = 10
