@@ -76,6 +76,7 @@ func (b *batch) run(ctx context.Context) error {
 	}
 	for _, list := range b.lists {
 		list.ledger, list.startedAt = shard.Ledgers[list.Key], time.Now().UnixMicro()
+		list.KeepKnownReferences(list.ledger)
 		list.oldConflicts, list.undoSteps = list.ledger.Conflicts, undoSteps[list.Key]
 		if b.pass.isDeparture() {
 			list.undoSteps = selectAdditions(list.undoSteps, b.undoneRun)

@@ -19,7 +19,8 @@ type List struct {
 	// Departures are the changes of AddDeparture, also those that Changes has a newer statement for.
 	Departures []merge.Change
 
-	ownIncompleteName fhir.Name // of the last incomplete version that the export has for this list
+	boundVersions     map[fhir.Name]merge.Change // see KeepKnownReferences
+	ownIncompleteName fhir.Name                  // of the last incomplete version that the export has for this list
 }
 
 // VisitLists calls visit for each list until it fails: in the order of GetPhase,
@@ -143,7 +144,7 @@ func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 		change.State.Patient, change.State.SameAs = next.state.Patient, next.state.SameAs
 		if !list.Checks.IsOversized {
 			change.Text = next.text
-			p.unmapBlockedPatients(change, next)
+			p.unmapBlockedPatients(list, change, next)
 		}
 	}
 }
