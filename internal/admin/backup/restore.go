@@ -29,6 +29,9 @@ type RestoreOptions struct {
 	Part Part
 	// OnDifference, if not nil, is called for each selected record that is not identical, one call at a time.
 	OnDifference func(Difference) error
+
+	// recordStart, if not nil, is called after the checks that refuse a backup, before any part can write one of its records.
+	recordStart func() error
 }
 
 // Difference is a record whose value in the cluster is not the backup's.

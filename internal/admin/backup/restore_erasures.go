@@ -31,6 +31,7 @@ func (o RestoreOptions) selectsState() bool {
 }
 
 // prepareErasures sets s.erasures, and adds those of the backup and of the administrator's log to the cluster's list.
+// It has the last check that can refuse the backup, so it also calls recordStart.
 func (s *stateRestorer) prepareErasures(ctx context.Context) error {
 	var err error
 	s.erasures, err = s.newEraser().ShareErasures(ctx, s.describeBackup(), s.options.IsDryRun)
@@ -39,6 +40,9 @@ func (s *stateRestorer) prepareErasures(ctx context.Context) error {
 			"that in import's own records, so no record was written; use admin.toml")
 	}
 	s.omitEarlierErasedPatients()
+	if err == nil && s.options.recordStart != nil {
+		err = s.options.recordStart()
+	}
 	return err
 }
 

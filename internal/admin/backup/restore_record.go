@@ -229,7 +229,7 @@ func (r *recordRestorer) compareRecords(current records.Record, record bulk.Reco
 		reason, isOutdated = ReasonAbsent, true
 	case (stored.BackupTime == 0 || stored.CompareBackups(restored) < 0) && r.isStale(current, record):
 		reason, isOutdated = "stale", true
-	case r.mayBeRevert(current, record, stored, restored):
+	case r.mayBeRevert(current, record, stored, restored), r.mayBeStaleCopy(current, record, stored, restored):
 		reason = ReasonUnknownHistory
 	case r.followsRecovery() && isOrderedByBackup(current.Version, stored, restored):
 		if stored.CompareBackups(restored) < 0 && !r.hasReplacedRecord(current, stored, record) {

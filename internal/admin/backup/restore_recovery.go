@@ -62,6 +62,12 @@ func (r *recordRestorer) mayBeRevert(current records.Record, record bulk.Record,
 	return isAboveRecord && isEdit && stored.BackupPosition.GetEpoch() < r.Store.Map().Recovery.ResumedEpoch
 }
 
+// mayBeStaleCopy reports whether a copy below the backup's version counts as newer only by its BackupTime. It may be a stale
+// survivor of an overwrite or of a move, or a value that an operator has restored during this suspension.
+func (r *recordRestorer) mayBeStaleCopy(current records.Record, record bulk.Record, stored, restored provenance.Provenance) bool {
+	return stored.BackupTime != 0 && !stored.BackupPosition.HasSameCluster(restored.BackupPosition) && r.isStale(current, record)
+}
+
 // isStale reports whether a recovery has returned the record to a value from before the backup's, or has published a losing proposal.
 func (r *recordRestorer) isStale(current records.Record, record bulk.Record) bool {
 	if !r.isSuspendedSinceBackup(record.Key) {

@@ -49,8 +49,8 @@ func (s *suspension) runRestore(ctx context.Context) (err error) {
 	if suspended.Recovery.CountSuspendedPartitions() == 0 || (s.Options.hasSelection() && !isForeign) {
 		return s.restoreRecords(ctx)
 	}
-	if err := saveRestore(s.Configuration.StateDirectory, suspended, s.source.Summary.Header, false); err != nil {
-		return err
+	s.Options.recordStart = func() error {
+		return saveRestore(s.Configuration.StateDirectory, suspended, s.source.Summary.Header, false)
 	}
 	err = s.restoreRecords(ctx)
 	if s.Options.hasSelection() {

@@ -74,11 +74,11 @@ func (s suspicion) formatRevertActor(version string) string {
 	return strings.TrimSuffix("revert of "+s.clientID+" to "+version, " to ")
 }
 
-// isReverted reports whether a revert has restored a version from before every listed one, and none has followed it.
-func (s suspicion) isReverted(entries []records.HistoryEntry) bool {
+// findRevert returns the index of a revert that has restored a version from before every listed one, and that none has followed, or -1.
+func (s suspicion) findRevert(entries []records.HistoryEntry) int {
 	firstIndex := slices.IndexFunc(entries, s.isListed)
 	if firstIndex < 0 {
-		return false
+		return -1
 	}
 	actor := s.formatRevertActor("")
 	for _, entry := range slices.Backward(entries) {
@@ -87,7 +87,17 @@ func (s suspicion) isReverted(entries []records.HistoryEntry) bool {
 		}
 		actor = s.formatRevertActor(entry.Version.String())
 	}
-	return slices.ContainsFunc(entries[:firstIndex], func(entry records.HistoryEntry) bool { return s.isByRevert(entry, actor) })
+	return slices.IndexFunc(entries[:firstIndex], func(entry records.HistoryEntry) bool { return s.isByRevert(entry, actor) })
+}
+
+// mayHaveReturned reports whether a recovery may have lost the revert entries[revertIndex], or a copy of
+// one of the client's values has followed it. Such a copy keeps the name of that value's writer.
+func (s suspicion) mayHaveReturned(current wire.Version, entries []records.HistoryEntry, revertIndex int) bool {
+	later, earlier := entries[:revertIndex], entries[revertIndex:]
+	namesClient := func(entry records.HistoryEntry) bool {
+		return slices.ContainsFunc(entry.Authors, func(author records.Author) bool { return author.Client == s.clientID })
+	}
+	return current.Less(earlier[0].Version) || slices.ContainsFunc(later, namesClient) || (len(later) > 0 && mayBeLost(later, earlier))
 }
 
 // formatRemovalActor returns the actor of a result of newRemoval.
@@ -113,7 +123,10 @@ func (s suspicion) isSolelyByClient(entry records.HistoryEntry) bool {
 // revert's removal. found has every listed version and, unless its Next is zero, an unlisted one below them.
 func (s suspicion) planRevert(current wire.Version, found records.History) plan {
 	entries := found.Entries
-	if s.isReverted(entries) {
+	if revertIndex := s.findRevert(entries); revertIndex >= 0 {
+		if s.mayHaveReturned(current, entries, revertIndex) {
+			return newConflict("a recovery or a restore may have returned the client's value after an earlier revert")
+		}
 		return plan{outcome: OutcomeAlreadyReverted}
 	}
 	if s.hasAnnouncement {

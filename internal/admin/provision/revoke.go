@@ -131,12 +131,16 @@ func (i *Issuer) checkGroups(selection Selection, servers []cluster.Server, getG
 
 // findUnattributed returns RevocationReport.WithoutSite and UnlistedSites.
 func (i *Issuer) findUnattributed() (withoutSite []Certificate, unlistedSites []string, err error) {
+	own, err := i.readOwnCertificate()
+	if err != nil {
+		return nil, nil, err
+	}
 	certificates, err := i.findCertificates(func(index *issued.Index) (_ []issued.Entry, err error) {
 		unlistedSites, err = i.findUnlistedSites(index)
 		return index.FindBySite(""), err
 	})
 	for _, certificate := range selectCurrent(certificates) {
-		if certificate.Site == "" && certificate.isUsable(time.Now()) && !i.isLocalHost(certificate.Identity) {
+		if certificate.Site == "" && certificate.isUsable(time.Now()) && certificate.ID != own.ID && !i.isLocalHost(certificate.Identity) {
 			withoutSite = append(withoutSite, certificate)
 		}
 	}
@@ -164,9 +168,9 @@ func (i *Issuer) findUnlistedSites(index *issued.Index) (sites []string, err err
 	return sites, nil
 }
 
-// isLocalHost reports whether identity is one that CreateCluster makes for the administrator's machine.
+// isLocalHost reports whether identity is a client, gateway or agent that CreateCluster makes for the administrator's machine.
 func (i *Issuer) isLocalHost(identity pki.Identity) bool {
-	return identity.Role == pki.RoleAdmin || identity.ID == string(KindClient) || identity.ID == string(KindGateway) ||
+	return identity.ID == string(KindClient) || identity.ID == string(KindGateway) ||
 		slices.ContainsFunc(i.admin.RepairAgents, func(agent cluster.Server) bool { return agent.ID == identity.ID && isLoopbackAddress(agent.Address) })
 }
 
