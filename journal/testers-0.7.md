@@ -58,12 +58,33 @@ At c8ba65f8, 148 of 163 scripts passed unchanged. regressions-2 and user-16 now 
 | Scripts | Why they do not pass |
 |---|---|
 | cluster-9 | It needs `cluster apply --stopped`. A copy with that flag passes. |
-| reports-4, -9, -10, -14 | Their first import needs `--complete`. Copies of all but reports-10 pass; that one has none. |
-| user-4 | Import now blocks the wrong map of its set-up. It has no adapted copy. |
+| reports-4, -9, -10, -14 | Their first import needs `--complete`. |
+| user-4 | Import now blocks the wrong map of its set-up. |
 
-The earlier copies were not run again at that commit.
+At 451e203b, new copies of all 15 scripts pass, each with only that step changed. All but core-6 also pass their controls, and still show their bugs at cde44df9. Those two runs of core-6, of 20 minutes each, were not made.
+In the copies of fhir-15 and fhir-16, a patch of the record stores the refused reference. That of user-4 confirms the wrong identity. A first run of core-6 failed its set-up, because its load did not fill the record on busy cores.
+Nine of the copies passed again at a48fbbc0: those of fhir, reports and user, restore-2 and restore-4. No second reader has checked the copies.
 
-The script of repair-5 needs the exception that [gave a stale read](bugs/old-disk-voted-without-its-commit.md), and has not run since its removal.
+The script of repair-5 and its control pass at 451e203b. It reads only the records that nobody was writing, so it does not show [what remains](bugs/restart-on-full-disks-stops-reads.md).
+
+## The scripts of 0.3 and 0.4
+
+They ran once at 451e203b, on four cores beside other work, without their controls. No script showed a bug.
+
+| Scripts | Pass unchanged | Set-up fails |
+|---|---|---|
+| 159 of 0.3 | 152 | 5 |
+| 24 of 0.4 | 22 | 2 |
+
+| Scripts | Why their set-up fails | Their copies, which pass |
+|---|---|---|
+| `restored-list-misses-repeated-resolution`, `separate-resolutions-share-one-run`, `undo-reverts-resolution-of-another-run` | An appended note no longer causes a conflict. | The client edits the dose. |
+| `entry-moved-after-patient-merge-goes-stale` | The lists of an open merge are marked, so its client cannot read them. | It asks for incomplete lists. |
+| `undo-after-restore-leaves-wrong-entries` | Its own timeout of 230 s ended it after seven of ten attempts, each with a correct refusal. | It has 400 s. |
+| `oversized-conflict-multiplies`, `oversized-list-becomes-partial` | A source's first import needs a period. | It passes `--complete`. |
+
+The first four copies also pass their controls. `restore-leaves-entry-in-wrong-chart` first failed its set-up, which needs two imports within one export of 24 s, while those cores were overloaded. It passed unchanged in a second run, which the table counts.
+`readme-record-blocks-import` and `removed-site-keeps-access` pass on the manual's text alone, and start no cluster.
 
 ## The loads of 0.6
 
