@@ -69,21 +69,22 @@ The script of repair-5 and its control pass at 451e203b. It reads only the recor
 
 ## The scripts of 0.3 and 0.4
 
-They ran once at 451e203b, on four cores beside other work, without their controls. No script showed a bug.
+They ran once at 451e203b, on four cores beside other work, without their controls. One showed its bug, twice: `catch-up-stall-on-slow-link`, which is [s4checks-1](bugs/catch-up-on-a-slow-link-exceeds-two-minutes.md).
 
 | Scripts | Pass unchanged | Set-up fails |
 |---|---|---|
-| 159 of 0.3 | 152 | 5 |
+| 159 of 0.3 | 152 | 6 |
 | 24 of 0.4 | 22 | 2 |
 
-| Scripts | Why their set-up fails | Their copies, which pass |
+| Scripts | Why their set-up fails | Their copies |
 |---|---|---|
 | `restored-list-misses-repeated-resolution`, `separate-resolutions-share-one-run`, `undo-reverts-resolution-of-another-run` | An appended note no longer causes a conflict. | The client edits the dose. |
 | `entry-moved-after-patient-merge-goes-stale` | The lists of an open merge are marked, so its client cannot read them. | It asks for incomplete lists. |
 | `undo-after-restore-leaves-wrong-entries` | Its own timeout of 230 s ended it after seven of ten attempts, each with a correct refusal. | It has 400 s. |
+| `failed-conditional-delete-applies-minutes-later` | No deletion gets an unknown outcome, probably because a client now fetches the revocation list first. | The cut comes one round trip later. |
 | `oversized-conflict-multiplies`, `oversized-list-becomes-partial` | A source's first import needs a period. | It passes `--complete`. |
 
-The first four copies also pass their controls. `restore-leaves-entry-in-wrong-chart` first failed its set-up, which needs two imports within one export of 24 s, while those cores were overloaded. It passed unchanged in a second run, which the table counts.
+All copies pass. The first four also pass their controls. `restore-leaves-entry-in-wrong-chart` first failed its set-up, which needs two imports within one export of 24 s, while those cores were overloaded. It passed unchanged in a second run, which the table counts.
 `readme-record-blocks-import` and `removed-site-keeps-access` pass on the manual's text alone, and start no cluster.
 
 ## The loads of 0.6
