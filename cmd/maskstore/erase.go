@@ -130,8 +130,8 @@ func newEraseStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "List the erasures, and when the servers' files no longer hold their values",
 		Long: `Status lists each erased key and patient with its deadline, by which every correct server that runs
-has compacted the values away. It exits with 1 if an erasure or a membership change is unfinished, or if
-a repair agent does not confirm that its archive has applied all erasures.`,
+has compacted the values away. It exits with 1 if an erasure or a membership change is unfinished, if
+a recovery may have returned erased values, or if a repair agent does not confirm that its archive has applied all erasures.`,
 		Example: "  maskstore erase status --config admin.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -142,7 +142,8 @@ a repair agent does not confirm that its archive has applied all erasures.`,
 				}
 				err = printReport(command, statuses, func() error { return printErasures(command.OutOrStdout(), statuses) })
 				if len(statuses) > 0 {
-					err = errors.Join(err, checkAgentsAreListed(command), eraser.CheckArchives(command.Context()), checkMembershipIsFinal(command))
+					err = errors.Join(err, checkAgentsAreListed(command), eraser.CheckArchives(command.Context()),
+						eraser.CheckRecovery(command.Context()), checkMembershipIsFinal(command))
 				}
 				return errors.Join(err, erasure.CheckFinished(statuses))
 			})

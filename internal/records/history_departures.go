@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/stateformat"
 )
 
@@ -148,7 +149,7 @@ func checkFollowsDepartures(record Record, archived history.Entry, loadDeparture
 	first := departure.ETag.ConvertToVersion()
 	// A failed write can have any ETag, and so can one that a recovery has lost.
 	isCommittedSince := archived.IsCommitted && archived.CommitEpoch >= departure.Generation
-	hasFollowed := archived.ETag == first || (first.Less(archived.ETag) && isCommittedSince)
+	hasFollowed := archived.ETag == first || (first.Less(archived.ETag) && isCommittedSince && !mayCopyEarlierValue(record, departure))
 	if departure.ClusterID != departures.clusterID { // Only a restore can have brought those entries here.
 		hasFollowed = provenance.Decode(record.Plaintext).BackupTime == 0
 	}
@@ -157,4 +158,20 @@ func checkFollowsDepartures(record Record, archived history.Entry, loadDeparture
 		return errDeparted
 	}
 	return nil
+}
+
+// mayCopyEarlierValue reports whether settle or a restore may have given a new version to a value from before departure.
+func mayCopyEarlierValue(record Record, departure erasurelist.Departure) bool {
+	first := departure.ETag.ConvertToVersion()
+	if source := provenance.GetSourceVersion(record.Plaintext, record.Version); source != record.Version {
+		// A blind write above first may have failed before the departure.
+		if source = source.ETag(); source.Less(first) || (source.Sequence == 0 && source != first) {
+			return true
+		}
+	}
+	stored := provenance.Decode(provenance.ClearStaleOrigin(record.Plaintext, record.Version))
+	position := stored.BackupPosition
+	firstSlot := wire.Version{Counter: first.Counter, UnixNano: first.UnixNano, Origin: first.GetOrigin(), Sequence: first.Sequence}
+	return stored.BackupTime != 0 && position.IsFromCluster(departure.ClusterID) &&
+		(position.GetEpoch() < departure.Generation || position.GetSlot().Less(firstSlot))
 }

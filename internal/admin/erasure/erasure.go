@@ -182,6 +182,10 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 // finishErasures follows destroyData, which has erased the data of erasures in every archive of update.
 func (e *Eraser) finishErasures(ctx context.Context, log *erasureLog, update archiveUpdate, erasures bulk.Erasures) error {
 	finished := erasures.WithFinishTime(getTimeAfter(log.Erasures))
+	log.Executed = log.Executed.Merge(bulk.Erasures{Keys: finished.Keys, Patients: finished.Patients})
+	if err := e.saveLog(*log); err != nil {
+		return err
+	}
 	if err := e.markErasedPatients(ctx, log.Erasures.Merge(finished).Select(bulk.Erasure.IsFinished)); err != nil {
 		return err
 	}

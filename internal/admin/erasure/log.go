@@ -46,6 +46,8 @@ type erasureLog struct {
 	TombstoneEpochs map[string]uint64 `json:"tombstoneEpochs,omitempty"`
 	// ReplacedTombstones has the entries of Tombstones from before a suspension, whose repetitions have replaced them.
 	ReplacedTombstones map[string]replacedTombstone `json:"replacedTombstones,omitempty"`
+	// Executed has the last attempt of each erasure that has added Tombstones. Release 0.6.0 has logged none.
+	Executed bulk.Erasures `json:"executed,omitzero"`
 	// FormerLists has the first version of each list without an erased patient who had left its chart.
 	FormerLists map[string]wire.Version `json:"formerLists,omitempty"`
 	// FormerGenerations has the generation of those of FormerLists that a recovery had followed; see history.Erasure.

@@ -19,7 +19,7 @@ import (
 
 // NeedsOperator reports whether err only names what an operator has to do after a finished repetition or restore.
 func NeedsOperator(err error) bool {
-	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) ||
+	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) || errors.Is(err, ErrUnloggedErasure) ||
 		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords) || errors.Is(err, ErrOutdatedArchives)
 }
 
@@ -33,6 +33,7 @@ func (e *Eraser) RepeatErasures(ctx context.Context) error {
 	}
 	kept.belowTombstone = slices.DeleteFunc(kept.belowTombstone, e.isServed)
 	kept.blindWrites = slices.DeleteFunc(kept.blindWrites, e.isServed)
+	kept.unlogged = slices.DeleteFunc(kept.unlogged, e.isServed)
 	return e.checkKeptKeys(kept)
 }
 
@@ -64,7 +65,10 @@ func (e *Eraser) repeatErasures(ctx context.Context) (kept keptKeys, err error) 
 			return err
 		}
 		var staleKeys []string
-		if staleKeys, kept, err = e.findStaleKeys(ctx, log); err != nil {
+		if staleKeys, kept, err = e.findStaleKeys(ctx, &log); err != nil {
+			return err
+		}
+		if kept.unlogged, err = e.findUnloggedValues(ctx, log, staleKeys); err != nil {
 			return err
 		}
 		return e.writeTombstones(ctx, &log, staleKeys, log.ReplacedTombstones)
@@ -94,7 +98,7 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 		err = e.adoptUnloggedErasures(ctx, &log)
 	}
 	if err == nil {
-		_, _, err = e.findStaleKeys(ctx, log) // It dates the tombstones of release 0.6.0.
+		_, _, err = e.findStaleKeys(ctx, &log) // It dates the tombstones of release 0.6.0.
 		err = cmp.Or(err, e.saveLog(log))
 	}
 	if err == nil {
@@ -136,7 +140,7 @@ func (e *Eraser) replaceDamagedList(ctx context.Context, log erasureLog) error {
 	})
 }
 
-// RepeatAfterRecovery is RepeatErasures, unless the log is empty. It then reads no record, because some may await settle.
+// RepeatAfterRecovery is RepeatErasures, unless the log is empty and the cluster's list is empty or unreadable, because it may await settle.
 func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
 	kept, err := e.repeatLoggedErasures(ctx)
 	if err != nil {
@@ -153,7 +157,7 @@ func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
 
 func (e *Eraser) repeatLoggedErasures(ctx context.Context) (kept keptKeys, err error) {
 	log, err := e.loadLog()
-	if err == nil && !log.Erasures.IsEmpty() {
+	if err == nil && (!log.Erasures.IsEmpty() || e.hasListedErasures(ctx)) {
 		kept, err = e.repeatErasures(ctx)
 	}
 	if err != nil {

@@ -18,14 +18,16 @@ import (
 
 // These errors mean that a repetition has kept values which may be erased data, because they may also be new.
 var (
-	ErrOutdatedLog         = errors.New("that file may predate an earlier recovery; use its latest copy, or erase the keys again if their values are not new")
+	ErrOutdatedLog         = errors.New("that file may predate an earlier recovery or restore; use its latest copy, or erase the keys again if their values are not new")
 	ErrPossiblyFailedWrite = errors.New("they may be failed writes from before the erasure; erase the keys again, or store the values again if they are new")
+	ErrUnloggedErasure     = errors.New("that file predates their erasure, so the values may be erased ones; erase the keys again, unless they are new")
 )
 
 // keptKeys are the erased keys whose values may be erased data or new data.
 type keptKeys struct {
 	belowTombstone []string // see ErrOutdatedLog
 	blindWrites    []string // see ErrPossiblyFailedWrite
+	unlogged       []string // see ErrUnloggedErasure
 }
 
 func (e *Eraser) checkKeptKeys(kept keptKeys) (err error) {
@@ -35,13 +37,17 @@ func (e *Eraser) checkKeptKeys(kept keptKeys) (err error) {
 	if keys := slices.Sorted(slices.Values(kept.blindWrites)); len(keys) > 0 {
 		err = errors.Join(err, fmt.Errorf("the erased keys %q keep the values of blind writes: %w", keys, ErrPossiblyFailedWrite))
 	}
+	if keys := slices.Sorted(slices.Values(kept.unlogged)); len(keys) > 0 {
+		err = errors.Join(err, fmt.Errorf("the erased keys %q have or had values, and %s lacks their tombstones: %w", keys, e.LogPath, ErrUnloggedErasure))
+	}
 	return err
 }
 
 // findStaleKeys returns the erased keys of suspended partitions whose values precede their tombstones, and are no new data.
 // Such a value is kept if clients may have written it after a recovery that log does not know: in any other partition,
-// and if log has missed the end of an earlier suspension. It records that the other tombstones are current.
-func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys []string, kept keptKeys, err error) {
+// and if log has missed the end of an earlier suspension. So is a copy from a backup that log does not know.
+// It records that the other tombstones are current, and adds the pending keys of the values that a restore has replaced.
+func (e *Eraser) findStaleKeys(ctx context.Context, log *erasureLog) (staleKeys []string, kept keptKeys, err error) {
 	var mutex sync.Mutex
 	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
 		mutex.Lock()
@@ -49,8 +55,13 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 		// The version of a choice of settle is above all others, however old its value is.
 		age := provenance.GetSourceVersion(current.Plaintext, current.Version)
 		isServed := e.isServed(key)
-		tombstone := e.getOriginalTombstone(log, key)
-		mayBeNew := isServed || e.hasMissedRecovery(tombstone.Epoch)
+		tombstone := e.getOriginalTombstone(*log, key)
+		isLaterCopy := log.isFromLaterBackup(key, current)
+		mayBeLaterCopy := e.mayBeFromLaterBackup(*log, key, current, tombstone.Version)
+		mayBeNew := isServed || e.hasMissedRecovery(tombstone.Epoch) || (mayBeLaterCopy && current.Exists())
+		replacesReturnedValue := !isServed && e.wasRecovered() &&
+			(isLaterCopy && replacesEarlierVersion(age, log.Tombstones[key]) ||
+				(isLaterCopy || mayBeLaterCopy) && replacesChoice(current, log.Tombstones[key]))
 		isDatedEarlier := !log.Erasures.SelectKey(key).Select(func(erasure bulk.Erasure) bool {
 			return age.UnixNano/1000 < max(erasure.StartedAt, erasure.FinishedAt)
 		}).IsEmpty()
@@ -60,9 +71,13 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 		switch {
 		case current.Version == log.Tombstones[key]:
 			log.TombstoneEpochs[key] = e.getEpoch()
-		case log.isFromLaterBackup(key, current):
+		case replacesReturnedValue: // The archives may have that value, and the logged tombstone does not cover it.
+			e.keepOriginalTombstone(*log, key, tombstone)
+			log.Tombstones[key], log.TombstoneEpochs[key] = current.Version, e.getEpoch()
+			log.PendingKeys = append(log.PendingKeys, key)
+		case isLaterCopy:
 			if precedesTombstone(age, log.Tombstones[key]) { // After lost disks, the versions have begun again.
-				e.keepOriginalTombstone(log, key, tombstone)
+				e.keepOriginalTombstone(*log, key, tombstone)
 				log.Tombstones[key] = current.Version
 			}
 			log.TombstoneEpochs[key] = e.getEpoch()
@@ -76,7 +91,7 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 		case mayBeNew && current.Exists():
 			kept.belowTombstone = append(kept.belowTombstone, key)
 		case !mayBeNew || (!isServed && current.Version.IsZero()):
-			e.keepOriginalTombstone(log, key, tombstone)
+			e.keepOriginalTombstone(*log, key, tombstone)
 			staleKeys = append(staleKeys, key)
 		}
 		return nil
@@ -87,6 +102,18 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log erasureLog) (staleKeys [
 // precedesTombstone also covers a failed write that has lost its slot to tombstone.
 func precedesTombstone(version, tombstone wire.Version) bool {
 	return version.Less(tombstone) || (bulk.GetSlot(version) == bulk.GetSlot(tombstone) && version.Digest != tombstone.Digest)
+}
+
+// replacesEarlierVersion reports whether the write with version has replaced another one from before tombstone.
+func replacesEarlierVersion(version, tombstone wire.Version) bool {
+	return precedesTombstone(version, tombstone) && bulk.GetSlot(wire.Version{}.NextSlot()).Less(bulk.GetSlot(version))
+}
+
+// replacesChoice reports whether restored, a copy from a backup, may have replaced a choice of settle since tombstone.
+// A restore keeps the counter of the version that it replaces, and that of a choice exceeds those of all earlier versions.
+func replacesChoice(restored records.Record, tombstone wire.Version) bool {
+	savedSlot := provenance.Decode(restored.Plaintext).BackupPosition.GetSlot()
+	return provenance.GetSourceVersion(restored.Plaintext, restored.Version).Counter > max(tombstone.Counter, savedSlot.Counter, 1)
 }
 
 // getOriginalTombstone returns the tombstone that key had before its partition's suspension, or else its current one.
@@ -155,4 +182,18 @@ func (l *erasureLog) isFromLaterBackup(key string, current records.Record) bool 
 		return hasPosition || !erasure.IsFinished() || stored.BackupTime <= erasure.FinishedAt
 	}
 	return stored.BackupTime != 0 && l.Erasures.SelectKey(key).Select(mayFollowBackup).IsEmpty()
+}
+
+// mayBeFromLaterBackup reports whether current is a copy from a backup that log does not know, and that may have followed
+// the erasure with tombstone. Another copy of the administrator's directory can have restored it.
+func (e *Eraser) mayBeFromLaterBackup(log erasureLog, key string, current records.Record, tombstone wire.Version) bool {
+	stored := provenance.Decode(bulk.GetPlaintext(current))
+	if _, isLogged := log.BackupErasures[stored.BackupTime]; isLogged || stored.BackupTime == 0 {
+		return false
+	}
+	position := stored.BackupPosition
+	if position.IsFromCluster(e.ClusterID) && e.Store != nil && position.GetEpoch() >= e.Store.Map().Recovery.ResumedEpoch {
+		return !position.GetSlot().Less(bulk.GetSlot(tombstone))
+	}
+	return log.Erasures.SelectKey(key).Select(func(erasure bulk.Erasure) bool { return stored.BackupTime <= erasure.StartedAt }).IsEmpty()
 }

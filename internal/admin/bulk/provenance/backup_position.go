@@ -36,6 +36,14 @@ func (p Provenance) CompareBackups(other Provenance) int {
 // GetEpoch returns the epoch in which the backup began, or 0 if p is unknown.
 func (p BackupPosition) GetEpoch() uint64 { return p.epoch }
 
+// GetSlot returns the slot that the record had in the backup.
+func (p BackupPosition) GetSlot() wire.Version { return p.slot }
+
+// IsFromCluster reports whether p is known, and belongs to a backup of the cluster with clusterID.
+func (p BackupPosition) IsFromCluster(clusterID string) bool {
+	return p.HasSameCluster(NewBackupPosition(clusterID, 1, wire.Version{}))
+}
+
 // HasSameCluster reports whether both positions are known, and belong to the backups of one cluster.
 func (p BackupPosition) HasSameCluster(other BackupPosition) bool {
 	return p.epoch != 0 && p.clusterHash == other.clusterHash
