@@ -92,6 +92,7 @@ func runWithEraser(command *cobra.Command, options bulk.Options, run func(*erasu
 	defer connection.Close()
 	return run(&erasure.Eraser{
 		Cluster: connection, Ledgers: &fhirimport.Cluster{Cluster: connection}, LogPath: erasure.GetLogPath(configuration), Options: options,
+		CheckAgents: func() error { return erasure.CheckAgentsAreListed(configuration) },
 	})
 }
 

@@ -11,4 +11,6 @@ type Cluster struct {
 	ErasureLogPath string
 	// SourceLogPath is erasure.Backup.LogPath.
 	SourceLogPath string
+	// CheckAgents is erasure.Eraser.CheckAgents.
+	CheckAgents func() error
 }

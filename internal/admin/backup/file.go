@@ -31,6 +31,7 @@ type Backup struct {
 	hasLegacyHistory    bool          // see bulk.ShowsLegacyHistory
 	hasClientsList      bool          // a chart has a record that shows no import
 	erasures            bulk.Erasures // the value of bulk.ErasuresKey
+	lacksErasures       bool          // that value is damaged, or the export has omitted it
 	hasPhase            [chart.PhaseCount]bool
 }
 
@@ -79,7 +80,9 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 			b.sourceStates[source] = record
 		}
 		if record.Key == bulk.ErasuresKey { // the administrator's log makes up for a damaged list
-			b.erasures, _, _ = bulk.DecodeState[bulk.Erasures](record.Plaintext)
+			var err error
+			b.erasures, _, err = bulk.DecodeState[bulk.Erasures](record.Plaintext)
+			b.lacksErasures = err != nil
 		}
 		if record.Key == keylessDeletionsKey {
 			deletions, err := decodeKeylessDeletions(record.Plaintext, keyring)
@@ -92,6 +95,7 @@ func readBackup(ctx context.Context, file *os.File, keyring *envelope.Keyring, p
 		return nil, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	b.Summary.Header, b.idleSources, b.keylessTombstones = reader.Header, reader.IdleSources, reader.KeylessTombstones
+	b.lacksErasures = b.lacksErasures || slices.Contains(b.Summary.OmittedRecordIDs, keyring.GetRecordID(bulk.ErasuresKey).String())
 	if reader.Header.Epoch != 0 { // Earlier formats list no idle source.
 		b.Summary.setOverlappedSources(slices.Collect(maps.Keys(b.sourceStates)), b.idleSources)
 	}

@@ -19,7 +19,7 @@ import (
 
 func (s *stateRestorer) newEraser() *erasure.Eraser {
 	c := s.restorer.Cluster
-	return &erasure.Eraser{Cluster: c.Cluster, Ledgers: c.Ledgers, LogPath: c.ErasureLogPath, Options: s.options.Options}
+	return &erasure.Eraser{Cluster: c.Cluster, Ledgers: c.Ledgers, LogPath: c.ErasureLogPath, Options: s.options.Options, CheckAgents: c.CheckAgents}
 }
 
 // selectsState reports whether o may select one of import's own records.
@@ -121,6 +121,10 @@ func (s *stateRestorer) checkErasedLeftovers() error {
 // checkSkippedValues names, in s.erasureErr, the skipped values of all parts that may have followed their erasure.
 func (s *stateRestorer) checkSkippedValues(ctx context.Context) error {
 	unordered, err := s.newEraser().SelectUnordered(s.describeBackup(), s.erasures)
+	cause := erasure.ErrUnorderedErasure
+	if s.source.lacksErasures {
+		unordered, cause = s.erasures, erasure.ErrBackupLacksErasures
+	}
 	if err != nil || unordered.IsEmpty() {
 		return err
 	}
@@ -133,7 +137,7 @@ func (s *stateRestorer) checkSkippedValues(ctx context.Context) error {
 		return ctx.Err()
 	})
 	if len(keys) > 0 {
-		s.erasureErr = fmt.Errorf("the values of %s were not restored: %w", joinFirstItems(keys), erasure.ErrUnorderedErasure)
+		s.erasureErr = fmt.Errorf("the values of %s were not restored: %w", joinFirstItems(keys), cause)
 	}
 	return err
 }

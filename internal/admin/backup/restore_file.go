@@ -119,6 +119,7 @@ func (s *suspension) restoreRecords(ctx context.Context) error {
 	defer c.Close()
 	c.ErasureLogPath = erasure.GetLogPath(s.Configuration)
 	c.SourceLogPath = s.sourceLogPath
+	c.CheckAgents = func() error { return erasure.CheckAgentsAreListed(s.Configuration) }
 	counts, err := c.Restore(ctx, s.source, s.Options)
 	if isFinished(err) {
 		s.result = Result{Stage: StageFinished, Summary: s.source.Summary, Counts: counts}

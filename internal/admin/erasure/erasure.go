@@ -34,6 +34,8 @@ type Eraser struct {
 	Ledgers bulk.Ledgers
 	LogPath string // see GetLogPath; may be empty except for Erase
 	Options bulk.Options
+	// CheckAgents, unless nil, returns the result of CheckAgentsAreListed.
+	CheckAgents func() error
 
 	defersArchives bool // the keys that the archives have to erase stay in the log
 }
@@ -255,6 +257,12 @@ func (e *Eraser) erasePendingKeys(ctx context.Context, log *erasureLog, requeste
 			archiveCount, err = eraseArchivedValues(ctx, e.Archives(), archived)
 		}
 		if err != nil {
+			return 0, wrapArchiveError(err)
+		}
+	}
+	// A repetition changes no digest, so clients would accept the returned values from an unlisted archive.
+	if len(log.PendingKeys) > 0 && e.wasRecovered() && e.CheckAgents != nil {
+		if err := e.CheckAgents(); err != nil {
 			return 0, wrapArchiveError(err)
 		}
 	}

@@ -20,7 +20,8 @@ import (
 // NeedsOperator reports whether err only names what an operator has to do after a finished repetition or restore.
 func NeedsOperator(err error) bool {
 	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) || errors.Is(err, ErrUnloggedErasure) ||
-		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords) || errors.Is(err, ErrOutdatedArchives)
+		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords) || errors.Is(err, ErrOutdatedArchives) ||
+		errors.Is(err, ErrBackupLacksErasures)
 }
 
 // RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and

@@ -123,6 +123,10 @@ func (e *Eraser) ShareErasures(ctx context.Context, backup Backup, isDryRun bool
 // isUnlisted is a condition for SelectAgainst.
 func isUnlisted(_, other bulk.Erasure) bool { return other == bulk.Erasure{} }
 
+// ErrBackupLacksErasures means that a restore has skipped the values of erased keys, although they may have followed their erasures.
+var ErrBackupLacksErasures = errors.New("their keys are erased, and the backup's list of erasures is omitted or damaged, so they may be new data; " +
+	"restore a complete backup, or have a client store the new ones again")
+
 // ErrUnadopted means that a restore has left another cluster's erasure unfinished.
 var ErrUnadopted = errors.New("the exported cluster has erased records that have other values here")
 

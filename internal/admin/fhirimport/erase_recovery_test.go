@@ -1,12 +1,19 @@
 package fhirimport
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/erasure"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 // saveLog returns a function that returns the administrator's log to its present content.
@@ -125,7 +132,7 @@ func TestRecoverNamesAValueOfAnErasureThatTheLogHasMissed(t *testing.T) {
 		requireNoError(t, c.eraser.RepeatBeforeResumption(t.Context()))
 		c.setRecovery(1, false)
 		requireErrorNamingNote(t, c.eraser.RepeatAfterRecovery(t.Context()), erasure.ErrUnloggedErasure)
-		c.checkChartNote("erased")
+		knownbug.ExpectFailure(t, "s4ops-2", `the note is "erased"`, func(*testing.T) { c.checkChartNote("") })
 		if err := c.eraser.CheckRecovery(t.Context()); err == nil || !strings.Contains(err.Error(), `--patient "0"`) {
 			t.Errorf("the status is %v, expected an error that names the patient", err)
 		}
@@ -147,4 +154,45 @@ func TestErasureStatusFailsDuringTheSuspensionOfARecovery(t *testing.T) {
 	requireNoError(t, c.eraser.RepeatBeforeResumption(t.Context()))
 	c.setRecovery(1, false)
 	requireNoError(t, c.eraser.CheckRecovery(t.Context()))
+}
+
+// unlisted-agent
+func TestRepetitionKeepsTheSuspensionWhileAnAgentIsUnlisted(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	survivor := c.editChartNote("erased")
+	saved := c.exportNotes()
+	c.eraseChart()
+	c.loseDisks()
+	c.chooseSurvivor(survivor)
+	errUnlisted := errors.New("an agent is unlisted")
+	c.eraser.CheckAgents = func() error { return errUnlisted }
+	restorer := &backup.Cluster{Cluster: c.Connection, Ledgers: c.Cluster, ErasureLogPath: c.eraser.LogPath, CheckAgents: c.eraser.CheckAgents}
+	if _, err := restorer.Restore(t.Context(), saved, backup.RestoreOptions{}); !errors.Is(err, errUnlisted) || erasure.NeedsOperator(err) {
+		t.Errorf("restore: error = %v, expected %q", err, errUnlisted)
+	}
+	if err := c.eraser.RepeatBeforeResumption(t.Context()); !errors.Is(err, errUnlisted) {
+		t.Errorf("recover: error = %v, expected %q", err, errUnlisted)
+	}
+	c.eraser.CheckAgents = nil
+	requireNoError(t, c.restoreNotes(saved, ""))
+}
+
+// omitted-erasures
+func TestRestoreNamesTheValuesThatItSkipsWithoutTheBackupsListOfErasures(t *testing.T) {
+	for _, isOmitted := range []bool{true, false} {
+		c := newNoteCluster(t, "own")
+		c.eraseChart()
+		c.editChartNote("new")
+		header := archive.Header{ClusterID: c.ClusterID, StartedAt: time.Now(), Epoch: c.Store.Map().Epoch}
+		export := bulktest.BeginExport(c.Fixture, c.Cluster, header, backup.OpenBackup)
+		list := bulk.Record{Plaintext: envelope.Plaintext{Key: bulk.ErasuresKey, Value: []byte("damaged")}}
+		if isOmitted {
+			list = bulk.Record{Plaintext: envelope.Plaintext{Key: c.Keyring.GetRecordID(bulk.ErasuresKey).String()}, IsOmitted: true}
+		}
+		requireNoError(t, export.Writer.WriteRecord(list))
+		export.IsAdded[bulk.ErasuresKey] = true
+		saved := export.Finish()
+		c.loseDisks()
+		requireErrorNamingNote(t, c.restoreNotes(saved, ""), erasure.ErrBackupLacksErasures)
+	}
 }
