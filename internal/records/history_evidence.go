@@ -27,6 +27,8 @@ type HistoryEvidence struct {
 	OpenVersion func(history.Entry) (Record, error)
 	// LastPageAt is the time after which a shorter result is preferred to a further query.
 	LastPageAt time.Time
+	// Generation is the record's, for moveLostVersions. With zero, the entries are in the order of their versions.
+	Generation uint64
 }
 
 // baseLink is what a decrypted version says about itself and the version that it has replaced.
@@ -80,7 +82,29 @@ func (e HistoryEvidence) BuildHistory(request HistoryRequest) (History, error) {
 	if isCurrentSelected {
 		result.Entries = addCurrentVersion(result.Entries, e.Current, e.IsCurrentDecrypted)
 	}
-	return finishHistory(result, maxCount, covering.Failure)
+	result, err := finishHistory(result, maxCount, covering.Failure)
+	e.moveLostVersions(result.Entries)
+	return result, err
+}
+
+// moveLostVersions reorders one page if a version from before a recovery is above the current one.
+// The current version and those with a Commit since that recovery then come first.
+func (e HistoryEvidence) moveLostVersions(entries []HistoryEntry) {
+	isLost := func(entry HistoryEntry) bool {
+		return e.Current.Version.Less(entry.Version) && entry.Effect == EffectApplied && entry.CommitEpoch < e.Generation
+	}
+	if !slices.ContainsFunc(entries, isLost) {
+		return
+	}
+	var later, others []HistoryEntry
+	for _, entry := range entries {
+		if entry.Version == e.Current.Version || entry.CommitEpoch >= e.Generation {
+			later = append(later, entry)
+		} else {
+			others = append(others, entry)
+		}
+	}
+	copy(entries, slices.Concat(later, others))
 }
 
 func (e HistoryEvidence) describeVersion(archived history.Entry) (HistoryEntry, error) {

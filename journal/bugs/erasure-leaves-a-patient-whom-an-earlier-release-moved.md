@@ -10,3 +10,6 @@
 - **Cost:** Nothing records the version at which the patient left, so those lists also lose their history since the move. The erasure of a patient who has moved reads the source's ledger once more.
   Each import reads one record for each patient that has ever left a chart of its source.
 - **Open:** Clients read those values until that import. Without a `Patient`, an undone row names no patient, and a moved one may be a resource that the source has refiled. `TestHistoryWithholdsAPatientWithoutAPatientResource` is the expected failure.
+- **Built and dropped:** Import recorded a departure without a patient for a chart that had none, if one of its lists had an undone or moved row and no present one. The expected failure then passed.
+  But two charts that nobody had left got a departure too: after the undo of a patient's first allergy, and after the source had refiled a patient's only allergy.
+  A departure is permanent, withholds that chart's history and stops `revert`. Requiring that the source has no present row in the whole chart would spare only the first case.

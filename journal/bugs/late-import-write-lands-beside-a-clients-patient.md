@@ -12,3 +12,4 @@
 - **Designed, not built:** Import could flag a list that it writes before the chart's first `Patient`. Its write of the `Patient` names the list's type, and no client's write removes or adds such a name.
   So a flagged list beside a `Patient` that lacks its type proves that the import has not finished. That needs no further write, but each search would have to read the `Patient` too, and a read by key would stay unprotected.
 - **Test:** `TestLateWriteOfAListJoinsNoClientsPatient` expects the failure before the repeated import, and requires the mark after it.
+  `TestLateWriteOfAClientJoinsNoOtherPerson` expects it for a client's write that arrives after the chart has got its next person.

@@ -6,6 +6,8 @@
 - **Fix:** Import refuses a patient's resource of another type. Skipping it would have dropped an order with exit code 0.
 - **Left:** A listing still omits such a list that an earlier release has stored. `--empty-type` removes its entries. Servers see no keys, so a listing cannot find a key that it does not try.
   A bit in the `Patient` could report a gap, but only after the next import, and no write clears such a bit, so that chart could never be listed again.
-  Trying the types of the other FHIR versions too would add reads and audit entries to every listing, and still miss a server's own types. The ledgers have the keys, but a listing would have to read all shards of every source. Neither was built.
+  The ledgers have the keys, but a listing would have to read all shards of every source.
+- **Built and dropped:** The client's and the gateway's listings also read 20 types of other FHIR versions. The expected failure then passed, and so did the gateway's tests of charts.
+  But every listing of every cluster then has 89 reads and audit entries, where LS4 promises 69, and needs a scope for the further keys. Import accepted any type, so no such list closes the bug.
 - **Cost:** An export of STU3 or R5 must leave those types out.
 - **Test:** `TestPatientsResourceOfATypeOutsideTheChartIsRefused`. `TestKnownBugListingOmitsAnEarlierListOfATypeOutsideR4` shows the rest.

@@ -10,3 +10,6 @@
 - **Test:** `TestRestoredUndoLogHasNoErasedPatientInTheFormerChart`, `TestRestoreSkipsAnErasedPatientsListsInTheFormerChart`, `TestAdoptedErasureCoversAFormerChartThatWasRestoredEarlier` and `TestRestoreReturnsTheFormerChartFromABackupThatFollowsTheMove` in internal/admin/fhirimport.
 - **Cost:** A skipped list also lacks its other patient's entries, until the imports are repeated. The list of erasures keeps a hash of each source's patient ID. That list and the log each have one more field, which release 0.6.0 ignores.
 - **Open:** The restored ledger still binds the patient to the former chart, although import blocks that binding. Deleting it alone would not help: the next import derives it from the ledger's rows, and only an unbinding takes those and the chart's member out together. `TestRestoredLedgerHasNoErasedPatientInTheFormerChart` is expected to fail. An erasure by release 0.6.0 names no patients.
+- **Built and dropped:** The repetition that ends a restore deleted that binding, and every row that may belong to an erased patient. The expected failure then passed, but three tests failed.
+  In `TestMarksOfAnErasedDuplicateEndWithTheNextCommand`, a list kept its incomplete mark. In two others, `import unbind` no longer knew the patient, although only that command releases the chart's member.
+  A fix needs a whole unbinding inside restore, which is a run of the source with its own undo log and departures.
