@@ -85,9 +85,10 @@ type call struct {
 	generation uint64 // of the record in that epoch
 
 	// votedTime is the members' time at the last Prepare. It dates request IDs and announcements.
-	votedTime time.Time
-	clocks    requesttable.ClockReadings // of that Prepare
-	start     callStart
+	votedTime  time.Time
+	clocks     requesttable.ClockReadings // of that Prepare
+	clocksBase wire.Version               // its base
+	start      callStart
 
 	// anchor, unless nil, is at or below the position of every entry that the request may have.
 	anchor *wire.Position

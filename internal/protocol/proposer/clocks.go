@@ -44,10 +44,23 @@ func (c *call) recordClocks(prepared *register.PrepareResult) {
 	c.clocks = requesttable.ClockReadings{
 		Members: readings, RoundDuration: min(max(now.Sub(c.contention.attemptStartedAt), 0), requesttable.Retention),
 		VotedTime: c.votedTime, OwnTime: now, VouchCount: prepared.VouchCount, Epoch: prepared.Base.Epoch,
+		EarlyMembers: prepared.EarlyMembers,
 	}
+	c.clocksBase = prepared.Base.Version
 	if c.start.receivedAt.IsZero() {
 		c.start = callStart{readings, c.votedTime, now}
 	}
+}
+
+// getClocksFor returns the readings for the table of version, which may have been written after the last Prepare.
+func (c *call) getClocksFor(version wire.Version) requesttable.ClockReadings {
+	readings := c.clocks
+	if version != c.clocksBase {
+		for member := range readings.Members {
+			readings.EarlyMembers.Add(member)
+		}
+	}
+	return readings
 }
 
 // lifetime bounds a call on each member's monotonic clock.

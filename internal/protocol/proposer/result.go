@@ -14,7 +14,7 @@ import (
 // concludeFromStable returns the result that a stable version, with its table, gives the call, or nil.
 func (c *call) concludeFromStable(stable register.ReadResult) (*Result, error) {
 	table, _ := requesttable.DecodeOrReplace(stable.Table, stable.Version.Position(), c.votedTime)
-	table.AlignTimes(c.clocks)
+	table.AlignTimes(c.getClocksFor(stable.Version))
 	result, err := c.findResult(stable, &table)
 	switch {
 	case err != nil:

@@ -3,6 +3,7 @@ package register
 import (
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -69,6 +70,8 @@ type PrepareResult struct {
 	Committed wire.Position
 	// Clocks has each member's reading during the Prepare, which is zero if it has sent none.
 	Clocks []wire.Clocks
+	// EarlyMembers have sent their Clocks without having committed Base, and so perhaps before it was written.
+	EarlyMembers quorum.Set
 	// VouchCount is b+1.
 	VouchCount int
 }

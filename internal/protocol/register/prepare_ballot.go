@@ -21,7 +21,7 @@ const (
 type memberSummary struct {
 	counter        uint64
 	pendingCount   uint32
-	committed      wire.Position
+	committed      wire.Version
 	maxStoredBytes int
 	writeRate      uint64
 	clocks         wire.Clocks
@@ -68,7 +68,7 @@ func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
 		p.withReaders.Add(member)
 	}
 	p.summaries[member] = memberSummary{
-		reply.Counter, reply.PendingCount, reply.Committed.Position(), math.MaxInt, reply.WriteRate, reply.Clocks,
+		reply.Counter, reply.PendingCount, reply.Committed, math.MaxInt, reply.WriteRate, reply.Clocks,
 	}
 	if reply.RefusedValueBytes != 0 {
 		p.summaries[member].maxStoredBytes = int(reply.RefusedValueBytes) - 1
@@ -203,7 +203,7 @@ func (p *Prepare) addSummary(result *PrepareResult) {
 	positions := make([]wire.Position, 0, inlineMemberCount)
 	sizes := make([]int, 0, inlineMemberCount)
 	for member := range p.answered.All {
-		positions = append(positions, p.summaries[member].committed)
+		positions = append(positions, p.summaries[member].committed.Position())
 		sizes = append(sizes, p.summaries[member].maxStoredBytes)
 	}
 	result.VouchCount = p.pages.thresholds.Vouch
@@ -211,6 +211,9 @@ func (p *Prepare) addSummary(result *PrepareResult) {
 		result.Clocks = make([]wire.Clocks, len(p.summaries))
 		for member := range p.answered.All {
 			result.Clocks[member] = p.summaries[member].clocks
+			if p.summaries[member].committed.Less(result.Base.Version) {
+				result.EarlyMembers.Add(member)
+			}
 		}
 	}
 	if index := len(sizes) - p.pages.thresholds.WriteQuorum; index >= 0 {

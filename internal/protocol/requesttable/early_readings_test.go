@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -44,7 +43,10 @@ func (m *clockModel) checkWriteAfterPause(t *testing.T, early ClockReadings, rou
 	m.now += stampInterval + time.Second
 	mixed := m.readCorrectClocks()
 	mixed.RoundDuration = roundDuration
-	copy(mixed.Members, early.Members[:earlyMemberCount])
+	for member := range earlyMemberCount {
+		mixed.Members[member] = early.Members[member]
+		mixed.EarlyMembers.Add(member)
+	}
 	m.storeRequest(t, 100, mixed)
 	table := m.storeRequest(t, 101, m.readCorrectClocks())
 	if _, isFound := table.FindEntry(1); !isFound {
@@ -53,24 +55,20 @@ func (m *clockModel) checkWriteAfterPause(t *testing.T, early ClockReadings, rou
 }
 
 func TestReadingsFromBeforeARestartExpireNoRequest(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4core-1", "has lost a request after 11s", func(t *testing.T) {
-		m := newClockModel(1)
-		early := m.readCorrectClocks()
-		for member := range earlyMemberCount {
-			m.restartMember(member)
-		}
-		m.now += 3 * time.Second
-		m.checkWriteAfterPause(t, early, 15*time.Second)
-	})
+	m := newClockModel(1)
+	early := m.readCorrectClocks()
+	for member := range earlyMemberCount {
+		m.restartMember(member)
+	}
+	m.now += 3 * time.Second
+	m.checkWriteAfterPause(t, early, 15*time.Second)
 }
 
 func TestReadingsFromBeforeASuspensionExpireNoRequest(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4core-2", "has lost a request after 11s", func(t *testing.T) {
-		m := newClockModel(1)
-		early := m.readCorrectClocks()
-		m.now += Retention + time.Minute
-		m.checkWriteAfterPause(t, early, time.Second) // The writer's monotonic clock has stood still.
-	})
+	m := newClockModel(1)
+	early := m.readCorrectClocks()
+	m.now += Retention + time.Minute
+	m.checkWriteAfterPause(t, early, time.Second) // The writer's monotonic clock has stood still.
 }
 
 func TestReadingsFromBeforeAMeasuredPauseExpireNoRequest(t *testing.T) {
@@ -78,4 +76,66 @@ func TestReadingsFromBeforeAMeasuredPauseExpireNoRequest(t *testing.T) {
 	early := m.readCorrectClocks()
 	m.now += 10 * time.Minute
 	m.checkWriteAfterPause(t, early, 11*time.Minute)
+}
+
+// Each Prepare may be interrupted by a suspension, during which members restart and another writer adds requests.
+func TestNoScheduleOfSuspendedWritersExpiresARequest(t *testing.T) {
+	for seed := range uint64(300) {
+		m := newClockModel(seed)
+		var addedAt []time.Duration // by ID-1
+		addRequest := func(readings ClockReadings, startedAt time.Duration) {
+			addedAt = append(addedAt, startedAt)
+			table := m.storeRequest(t, uint64(len(addedAt)), readings)
+			for index, requestTime := range addedAt {
+				_, isEntry := table.FindEntry(uint64(index + 1))
+				if age := m.now - requestTime; !isEntry && age < Retention {
+					t.Fatalf("seed %d has lost request %d after %v, expected it for %v", seed, index+1, age, Retention)
+				}
+			}
+		}
+		for range 30 {
+			early, startedAt, countBefore := m.readCorrectClocks(), m.now, len(addedAt)
+			if m.random.IntN(3) == 0 {
+				for _, member := range m.random.Perm(10)[m.random.IntN(10):] {
+					m.restartMember(member)
+				}
+			}
+			m.now += time.Duration(m.random.Int64N(int64([]time.Duration{time.Second, time.Minute, 20 * time.Minute}[m.random.IntN(3)])))
+			for range m.random.IntN(2) * m.random.IntN(7) {
+				addRequest(m.readCorrectClocks(), m.now)
+			}
+			mixed, members := m.readCorrectClocks(), m.random.Perm(10)
+			mixed.Members[members[0]], mixed.Members[members[1]] = wire.Clocks{}, wire.Clocks{}
+			earlyCount := m.random.IntN(9)
+			for _, member := range members[2 : 2+earlyCount] {
+				mixed.Members[member] = early.Members[member]
+				if len(addedAt) > countBefore {
+					mixed.EarlyMembers.Add(member)
+				}
+			}
+			if earlyCount > 4 {
+				mixed.VotedTime = early.VotedTime
+			}
+			addRequest(mixed, startedAt)
+		}
+	}
+}
+
+func TestRequestsExpireAlthoughNoTwoWallClocksAgree(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newClockModel(seed)
+		addedAt := m.now
+		for id, hasFirstID := uint64(1), true; hasFirstID && m.now-addedAt < 2*Retention; id++ {
+			readings := m.readClocks()
+			for member := range readings.Members {
+				readings.Members[member].UnixMicro = uint64(readings.VotedTime.Add(time.Duration(member-5) * time.Hour).UnixMicro())
+			}
+			table := m.storeRequest(t, id, readings)
+			_, hasFirstID = table.FindEntry(1)
+			m.now += time.Duration(m.random.Int64N(int64(8 * time.Second)))
+		}
+		if retention := m.now - addedAt; retention < Retention || retention > Retention+5*time.Minute {
+			t.Errorf("seed %d retains a request for %v, expected 15 to 20 minutes", seed, retention)
+		}
+	}
 }
