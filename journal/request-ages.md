@@ -25,6 +25,18 @@ The fault model allows any wall clock, but [the median of the servers' clocks](b
   Shifting all of them would let nothing expire while both releases take turns.
 - A breached client can forge a stamp by which nothing ages. A writer therefore stores a shifted table that has evicted requests before it lets that table refuse its request.
 
+## Readings from different times
+
+The first design bounded a reading's age by the duration of its Prepare. That was wrong, because [the writer's clock can stand still](bugs/early-clock-readings-expire-request-ids.md).
+An early reading in a stamp proves the suspension a second time. A late one shows that the stamp is recent, while an early one can later age the entries that were added meanwhile. So a stamp takes the first of these sets that has 2b+1 members:
+
+1. Those whose wall clocks agree with the (b+1)th highest. A member of the old stamp must also have run for the time by which the ages have grown. Any other must have committed the table, or the wall clock must have reached its newest request.
+2. Those of the old stamp that have run for just that time. This serves groups whose wall clocks differ.
+3. If the ages have not grown, those that have committed the table. This stamp is provisional, so the next writer replaces it.
+
+The tolerance is 2 s, plus the measured duration of the Prepare up to 10 s. So a suspension of under 2 s inside a Prepare can still shorten the retention by that much, of which `expiryMargin` covers only a few (short-suspensions).
+A member that is not in the old stamp is also misjudged if its wall clock is ahead by just the length of the suspension.
+
 ## What remains
 
 Clients of cde44df9 expire entries by their own clocks, so the encoded times have [an offset](bugs/earlier-release-expires-ids-that-slow-servers-dated.md).

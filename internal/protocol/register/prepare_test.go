@@ -191,3 +191,16 @@ func TestPrepareThatHasALargeTableRetriesWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+// s4core-1
+func TestMembersThatHaveNotCommittedTheBaseAreEarly(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{AsksClocks: true})
+	earlier, base := makeEdit(1, 1), makeEdit(2, 2)
+	f.answer(wire.KindPrepare, makePromise(4, earlier), 5, 6)
+	f.answer(wire.KindPrepare, makePromise(4, base), 0, 1, 2, 3, 4, 7, 8)
+	f.checkDone(true)
+	const expected = quorum.Set(1<<5 | 1<<6)
+	if result := prepare.Result(); result.Base.Version != base || result.EarlyMembers != expected {
+		t.Errorf("the base is %v and the early members are %b, expected %v and %b", result.Base.Version, result.EarlyMembers, base, expected)
+	}
+}

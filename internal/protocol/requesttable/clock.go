@@ -292,14 +292,15 @@ func (s *Stamp) measureElapsedTime(readings ClockReadings) (elapsed time.Duratio
 		}
 		current := readings.Members[stamped.member].Uptime
 		vote := current.Duration() // A member that has restarted did so after s.
-		if current.RunID() == stamped.uptime.RunID() {
+		switch {
+		case current.RunID() == stamped.uptime.RunID():
 			vote -= stamped.uptime.Duration()
 			if vote.Abs() <= stampInterval {
 				recentCount++
 			}
-		} else if s.epoch != readings.Epoch&fieldValueMask {
+		case s.epoch != readings.Epoch&fieldValueMask:
 			vote = 0 // Another server may have taken the index, and may have started before s.
-		} else if readings.EarlyMembers.Contains(stamped.member) {
+		case readings.EarlyMembers.Contains(stamped.member):
 			vote = 0 // The reading may be of an earlier run than s.
 		}
 		votes = append(votes, vote)

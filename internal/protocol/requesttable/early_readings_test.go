@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -138,4 +139,23 @@ func TestRequestsExpireAlthoughNoTwoWallClocksAgree(t *testing.T) {
 			t.Errorf("seed %d retains a request for %v, expected 15 to 20 minutes", seed, retention)
 		}
 	}
+}
+
+func TestShortSuspensionsInEveryPrepareShortenNoRetention(t *testing.T) {
+	knownbug.ExpectFailure(t, "short-suspensions", "retains a request for", func(t *testing.T) {
+		m := newClockModel(1)
+		addedAt := m.now
+		for id, hasFirstID := uint64(1), true; hasFirstID && m.now-addedAt < 2*Retention; id++ {
+			m.now += stampInterval
+			early := m.readCorrectClocks()
+			m.now += clockTolerance / 2
+			mixed, first := m.readCorrectClocks(), int(id%2)*earlyMemberCount
+			copy(mixed.Members[first:], early.Members[first:first+earlyMemberCount])
+			table := m.storeRequest(t, id, mixed)
+			_, hasFirstID = table.FindEntry(1)
+		}
+		if retention := m.now - addedAt; retention < Retention {
+			t.Errorf("the table retains a request for %v, expected %v", retention, Retention)
+		}
+	})
 }
