@@ -19,12 +19,14 @@ func TestSelectiveForeignRestoreKeepsTheSuspension(t *testing.T) {
 	c.recoverFromCopies(copies)
 
 	c.cli.requireExit(0, "restore", foreignBackup, "--secrets", filepath.Join(foreign.Directory, "secrets.toml"), "--key", "lost")
-	requireSubstrings(t, c.cli.requireExit(1, "restore", ownBackup).stderr, "the other cluster", "--overwrite --key")
+	requireSubstrings(t, c.cli.requireExit(1, "restore", ownBackup).stderr, "unknown-history", "--overwrite --key")
 	c.requireSuspended("lost")
-	if output := c.cli.requireExit(0, "restore", ownBackup, "--dry-run").stdout; !regexp.MustCompile(`lost.*restored`).MatchString(output) {
-		t.Fatalf("the dry run printed %q, expected the key lost with the reason restored", output)
+	if output := c.cli.requireExit(1, "restore", ownBackup, "--dry-run").stdout; !regexp.MustCompile(`lost.*unknown-history`).MatchString(output) {
+		t.Fatalf("the dry run printed %q, expected the key lost with the reason unknown-history", output)
 	}
 	c.cli.requireExit(0, "restore", ownBackup, "--overwrite", "--key", "lost")
+	requireSubstrings(t, c.cli.requireExit(1, "restore", ownBackup).stderr, "the other cluster", "--overwrite --key")
+	c.requireSuspended("lost")
 	c.cli.requireExit(0, "recover", "--accept-data-loss")
 	c.cli.requireValue("lost", "latex")
 }
