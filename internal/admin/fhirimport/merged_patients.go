@@ -96,7 +96,8 @@ func (r *importRun) visitMergedCharts(
 	baseURL := cmp.Or(r.plan.Options.BaseURL, r.plan.Export.BaseURL, r.previousBaseURL)
 	for _, reference := range conflict.ListLinks() {
 		chartIDs = append(chartIDs, fhir.ParseChartReference(reference, baseURL))
-		if sourceID := fhir.ParseUnmappedPatient(reference, r.source.Name); sourceID != "" {
+		sourceID := cmp.Or(fhir.ParseUnmappedPatient(reference, r.source.Name), fhir.ParseOtherSchemePatient(reference, baseURL))
+		if sourceID != "" {
 			if err := addBoundCharts(fhir.HashPatientID(sourceID)); err != nil {
 				return err
 			}

@@ -20,3 +20,15 @@ func ParseUnmappedPatient(text, source string) string {
 	}
 	return sourceID
 }
+
+// ParseOtherSchemePatient returns the ID in a reference to a Patient whose base URL differs from baseURL only in its
+// scheme, as behind a proxy that ends TLS. It returns "" for any other reference.
+func ParseOtherSchemePatient(text, baseURL string) string {
+	target := ParseReference(text)
+	_, targetLocation, _ := strings.Cut(target.BaseURL, "://")
+	_, location, _ := strings.Cut(baseURL, "://")
+	if !target.isPatient() || !target.isExternal(baseURL) || targetLocation != location {
+		return ""
+	}
+	return target.GetID()
+}

@@ -34,6 +34,9 @@ func (m *merger) recordChanges() {
 		case row.State.Digest.IsSameVersion(change.Digest): // the order makes no difference
 			row.State.Digest, row.Text = change.Digest, change.Text
 			row.Unordered = contradictStatements(row, change.State.Export)
+			if change.Digest.IsZero() && !name.IsMedication() {
+				row.Unordered = addLaterAbsence(row.Unordered, statement)
+			}
 		default:
 			delete(m.changes, name)
 			row.Unordered = addStatement(row.Unordered, statement)

@@ -38,6 +38,18 @@ func contradictStatements(row Row, export order.Export) []Statement {
 	return statements
 }
 
+// addLaterAbsence makes absence an alternative to the versions of earlier exports, although the list already lacks the
+// resource. TakeSource of all conflicts would otherwise store one of those, beside the newer one in another list.
+func addLaterAbsence(statements []Statement, absence Statement) []Statement {
+	isEarlierVersion := func(s Statement) bool {
+		return s.State.Presence == order.Present && s.State.Export.Sequence < absence.State.Export.Sequence
+	}
+	if absence.isIncomplete() || !slices.ContainsFunc(statements, isEarlierVersion) {
+		return statements
+	}
+	return addStatement(statements, absence)
+}
+
 // formatAlternatives returns Conflict.Alternatives for statement, which is one of r.Unordered.
 func (r Row) formatAlternatives(statement Statement) string {
 	var hash uint64
