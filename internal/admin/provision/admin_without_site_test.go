@@ -10,10 +10,20 @@ import (
 // s4ops-4: a host that runs a part of a restore has such a certificate.
 func TestSiteRevocationNamesAnotherAdminHostWithoutASite(t *testing.T) {
 	f := newFixture(t)
-	f.issueWithNewKey(pki.Identity{ID: "restore-2", Role: pki.RoleAdmin})
+	own, err := f.readOwnCertificate()
+	f.check(err)
+	expected := []string{own.ID, "restore-2"}
+	for _, id := range expected {
+		f.issueWithNewKey(pki.Identity{ID: id, Role: pki.RoleAdmin})
+	}
 	withoutSite, _, err := f.findUnattributed()
 	f.check(err)
-	if !slices.ContainsFunc(withoutSite, func(certificate Certificate) bool { return certificate.ID == "restore-2" }) {
-		t.Errorf("%d certificates without a site are listed, expected restore-2 among them", len(withoutSite))
+	for _, id := range expected {
+		if !slices.ContainsFunc(withoutSite, func(certificate Certificate) bool { return certificate.ID == id }) {
+			t.Errorf("%d certificates without a site are listed, expected %s among them", len(withoutSite), id)
+		}
+	}
+	if slices.ContainsFunc(withoutSite, func(certificate Certificate) bool { return certificate.KeyHash == own.KeyHash }) {
+		t.Error("the administrator's own certificate is listed, expected only those of other keys")
 	}
 }

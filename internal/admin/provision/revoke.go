@@ -140,7 +140,7 @@ func (i *Issuer) findUnattributed() (withoutSite []Certificate, unlistedSites []
 		return index.FindBySite(""), err
 	})
 	for _, certificate := range selectCurrent(certificates) {
-		if certificate.Site == "" && certificate.isUsable(time.Now()) && certificate.ID != own.ID && !i.isLocalHost(certificate.Identity) {
+		if certificate.Site == "" && certificate.isUsable(time.Now()) && certificate.KeyHash != own.KeyHash && !i.isLocalHost(certificate.Identity) {
 			withoutSite = append(withoutSite, certificate)
 		}
 	}
