@@ -11,6 +11,7 @@ var (
 	ErrNotSupported     = errors.New("not supported")
 	ErrInvalidResource  = errors.New("invalid resource")
 	ErrNotFound         = errors.New("resource not found")
+	ErrNotInChart       = errors.New("the resource may be in another chart")
 	ErrUnknownPatient   = errors.New("unknown patient")
 	ErrIncompleteList   = errors.New("the list lacks resources that an import could not store")
 	ErrInvalidList      = errors.New("the stored list is invalid")

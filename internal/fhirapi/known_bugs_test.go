@@ -7,18 +7,27 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 )
 
-// The newborn's Observation belongs to an Encounter in the mother's chart.
+// checkTargetInAnotherChart follows the reference in member of a newborn's Observation to a resource of the mother's chart.
+func checkTargetInAnotherChart(t *testing.T, member, target string) {
+	observations := newRecord(formatEntry("north", "Observation/weight", `"`+member+`":{"reference":"`+target+`"}`))
+	targetLists := map[string]Record{"7": newRecord(), "mother": newRecord(formatEntry("north", target, `"language":"en"`))}
+	reference := collectStrings(runSearch(t, observations, "Observation?patient=7"), "entry.resource."+member+".reference")[0]
+	request, err := ParseRequest("GET", reference, "")
+	if err != nil {
+		return // The reference is not the API's.
+	}
+	if _, err := readReference(t, targetLists[request.Target.List.PatientID], reference); errors.Is(err, ErrNotFound) {
+		t.Errorf("the target of %s reads as absent", reference)
+	}
+}
+
+// 0.6 fhir-7
 func TestReferenceToAnotherTypeInAnotherChartIsNotAbsent(t *testing.T) {
+	checkTargetInAnotherChart(t, "encounter", "Encounter/delivery")
+}
+
+func TestReferenceToAClinicalResourceInAnotherChartIsNotAbsent(t *testing.T) {
 	knownbug.ExpectFailure(t, "0.6 fhir-7", "reads as absent", func(t *testing.T) {
-		observations := newRecord(formatEntry("north", "Observation/weight", `"encounter":{"reference":"Encounter/delivery"}`))
-		encounters := map[string]Record{"7": newRecord(), "mother": newRecord(formatEntry("north", "Encounter/delivery", `"status":"finished"`))}
-		reference := collectStrings(runSearch(t, observations, "Observation?patient=7"), "entry.resource.encounter.reference")[0]
-		request, err := ParseRequest("GET", reference, "")
-		if err != nil {
-			return // The reference is not the API's.
-		}
-		if _, err := readReference(t, encounters[request.Target.List.PatientID], reference); errors.Is(err, ErrNotFound) {
-			t.Errorf("the target of %s reads as absent", reference)
-		}
+		checkTargetInAnotherChart(t, "focus", "Condition/diabetes")
 	})
 }

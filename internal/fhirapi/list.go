@@ -172,6 +172,10 @@ func (l *List) ReadResource(target Target) (Resource, error) {
 	return l.renderResource(e), nil
 }
 
+// sharedTypes are those that the resources of a relative, such as a newborn or an insured child, commonly reference.
+// Such a reference has an id of the relative's chart, so the list's lack of that id does not prove the target's absence.
+var sharedTypes = []string{"Account", "Coverage", "Encounter", "EpisodeOfCare", "RelatedPerson"}
+
 func (l *List) findEntry(target Target) (*entry, error) {
 	for _, e := range l.entries {
 		if e.id == target.ID && e.resourceType == target.Type {
@@ -186,6 +190,10 @@ func (l *List) findEntry(target Target) (*entry, error) {
 	}
 	if l.isIncomplete {
 		return nil, newError(ErrIncompleteList, "%s/%s may be one of them", target.Type, target.ID)
+	}
+	if slices.Contains(sharedTypes, target.Type) {
+		return nil, newError(ErrNotInChart, "the chart of Patient/%s has no %s/%s; it was removed, or a reference names another patient's %[2]s",
+			l.name.PatientID, target.Type, target.ID)
 	}
 	return nil, newError(ErrNotFound, "the chart of Patient/%s has no %s/%s; the target of a reference may be in another chart",
 		l.name.PatientID, target.Type, target.ID)

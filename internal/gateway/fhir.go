@@ -86,7 +86,8 @@ func (h *handler) serveFromList(c *call, name fhirapi.ListName, search *fhirapi.
 
 // isResourceAbsent reports whether failure says that the list lacks a resource, which needs the same proof as an empty search.
 func isResourceAbsent(name fhirapi.ListName, failure *problem) bool {
-	return getOutcome(failure) == problemNotFound.Code && name != name.PatientList()
+	outcome := getOutcome(failure)
+	return (outcome == problemNotFound.Code || outcome == problemNotInChart.Code) && name != name.PatientList()
 }
 
 // selectPatientFailure keeps absence, which may be nil, if the patient is unknown too.

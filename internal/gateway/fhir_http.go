@@ -19,6 +19,7 @@ var fhirProblems = map[error]problem{
 	fhirapi.ErrNotSupported:     problemNotSupported,
 	fhirapi.ErrInvalidResource:  problemInvalidResource,
 	fhirapi.ErrNotFound:         problemNotFound,
+	fhirapi.ErrNotInChart:       problemNotInChart,
 	fhirapi.ErrUnknownPatient:   problemUnknownPatient,
 	fhirapi.ErrIncompleteList:   problemIncompleteList,
 	fhirapi.ErrInvalidList:      problemInvalidList,
@@ -35,6 +36,7 @@ var (
 	problemNotSupported    = newProblem(http.StatusBadRequest, "not_supported")
 	problemUnknownPatient  = newProblem(http.StatusNotFound, "unknown_patient")
 	problemNotAcceptable   = newProblem(http.StatusNotAcceptable, "not_acceptable")
+	problemNotInChart      = newProblem(http.StatusConflict, "not_in_chart")
 	problemInvalidList     = newProblem(http.StatusConflict, "invalid_list")
 	problemRepeatedCreate  = newProblem(http.StatusConflict, "repeated_create")
 	problemMultipleMatches = newProblem(http.StatusPreconditionFailed, "multiple_matches")
@@ -65,6 +67,7 @@ var issueTypes = map[string]string{
 	problemUnsupportedEncoding.Code:  "not-supported",
 	problemUnsupportedMediaType.Code: "not-supported",
 	problemIncompleteList.Code:       "incomplete",
+	problemNotInChart.Code:           "processing",
 	problemInvalidList.Code:          "processing",
 	problemRepeatedCreate.Code:       "duplicate",
 	problemMultipleMatches.Code:      "multiple-matches",

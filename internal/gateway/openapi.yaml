@@ -550,6 +550,7 @@ components:
         - not_supported
         - unknown_patient
         - not_acceptable
+        - not_in_chart
         - invalid_list
         - multiple_matches
         - repeated_create
