@@ -1,0 +1,9 @@
+# A volume that has missed a repetition serves the returned erased value
+
+- **ID:** s4gate-6. **Promises:** ER4, ER7. **Status:** open. Release 0.6.0 has it too. It remains of [recover-archives](recover-leaves-an-erased-value-in-a-stopped-archive.md).
+- **Found by:** a model-run tester of erasure, revocation and moves, on real processes.
+- **Symptom:** After lost disks, `settle` chose an erased value. One agent ran on an empty directory while `recover --accept-data-loss`, or a restore, repeated the erasure and exited with 0.
+  After the volume's return, `erase status` exited with 0. Once the other agent had stopped, a client read the value with `get --version`.
+- **Cause:** A repetition changes no digest, so the returned volume counts as current. The empty archive has answered in its place, and the log has dropped its pending keys.
+- **Rule that would fix it:** Each repetition that deletes a value changes the expected digest, as by a counter in the list of erasures. No suspension would then need the archives either.
+- **Test:** `TestVolumeThatHasMissedARepetitionIsOutdated` in test/e2e is an expected failure.
