@@ -101,6 +101,9 @@ func (f *importFlags) addExportFlags(command *cobra.Command) {
 		"the export has the changes since `TIME`, its _since parameter (default the manifest's)")
 	set.StringSliceVar(&f.input.RequestedTypes, "type", nil, "`TYPES` in the export's _type parameter (default the manifest's)")
 	set.BoolVar(&f.run.AllowsGap, "allow-gap", false, "import the files although an earlier export may have been skipped")
+	set.BoolVar(&f.run.HasMemberHistory, "member-history", false,
+		"the export has the earlier resources of each patient who has joined its Group or has returned")
+	set.BoolVar(&f.run.HasConstantFilter, "constant-filter", false, "the source never changes the elements that the export's _typeFilter tests")
 	set.StringSliceVar(&f.input.EmptyTypes, "empty-type", nil,
 		"remove the source's resources of a `TYPE` that it no longer has at all; repeatable")
 	set.StringArrayVar(&f.input.DeletedPaths, "deleted", nil,

@@ -45,6 +45,7 @@ type bindingStage struct {
 	unbindRequests map[fhir.SourcePatient]string  // the importRun.unboundIDs that were not found yet
 	confirmed      []verdict                      // of the confirmations that have applied
 	leavers        map[fhir.SourcePatient]*leaver // the patients whose entries leave their former charts
+	absenceChanges map[fhir.SourcePatient]bool    // true for an omitted duplicate, and false for one that returns
 	// confirmedChartSources has the names of the sources that are or were bound to the charts of those confirmations.
 	confirmedChartSources map[string]bool
 	// reassignedCharts has the IDs of the charts from which the command moves a patient, or that get another person.
@@ -92,6 +93,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		split:            &splitCharts{chartIDs: map[fhir.SourcePatient][]string{}},
 		unbindRequests:   map[fhir.SourcePatient]string{},
 		leavers:          map[fhir.SourcePatient]*leaver{},
+		absenceChanges:   map[fhir.SourcePatient]bool{},
 		reassignedCharts: map[string]bool{},
 		vacatedCharts:    map[string]bool{},
 		departures:       map[string][]erasurelist.SourcePatient{},

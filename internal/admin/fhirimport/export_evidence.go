@@ -29,7 +29,7 @@ func (r *importRun) getExportEvidence(export order.Export, runNumber int64, earl
 		case r.options.Since.UnixMicro() > 0:
 			next.Since = r.options.Since.UnixMicro()
 			next.End = newIncrementEnd(export, end, next.Since)
-			if r.options.AllowsGap { // That is the operator's statement about a Group's new members.
+			if r.options.HasMemberHistory {
 				next.Members = next.End
 			}
 		case r.isFromBeginning():

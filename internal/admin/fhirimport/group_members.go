@@ -14,16 +14,33 @@ import (
 
 // This file finds the patients who join a Group, or return after an omission, in an export that may lack their earlier resources.
 
-// groupMembers is what one command knows about the Group of its export. bindingStage.stageMutex guards it.
+// groupMembers is what one command knows about the patients of its export. bindingStage.stageMutex guards it.
 type groupMembers struct {
-	// isWholeServer means that the export has no Group. It then has the history of each patient who was never omitted.
+	// isWholeServer means that the export has no Group. It then has the history of each patient who has never left.
 	isWholeServer bool
-	claims        map[chartPatient]bool // of the export; true if the patient was bound before
-	removed       map[chartPatient]bool // the patients whose Patient resources the source has removed or withheld
+	types         []string // of which the export may lack a new member's resources
+	claims        map[fhir.SourcePatient]memberClaim
+	removals      map[fhir.SourcePatient][]patientRemoval
+	present       []fhir.SourcePatient // those whose Patient resources the source has in some chart
+	// chartsWithOmissions has the IDs of the charts of which a complete export has omitted a resource.
+	chartsWithOmissions map[string]bool
 	// chartsWithResources has the IDs of the charts in which the source has a resource. It is nil if the source exports Patients.
 	chartsWithResources map[string]bool
 	newPatients         map[fhir.SourcePatient]bool
-	types               []string // that the lists of newPatients may lack
+}
+
+// memberClaim is the export's claim of one patient.
+type memberClaim struct {
+	chartID    string
+	hasPatient bool // the export has the Patient resource
+	wasBound   bool
+	wasAbsent  bool // see identity.Binding.IsAbsent
+}
+
+// patientRemoval is a Patient resource that the source has removed from one chart, or withheld.
+type patientRemoval struct {
+	chartID   string
+	isDeleted bool // by the source, or by the resolution of a redaction
 }
 
 // chartPatient is one of the source's patients in one chart.
@@ -32,72 +49,110 @@ type chartPatient struct {
 	chartID string
 }
 
-// newGroupMembers returns nil unless the command imports an export with a request that can add members, and accepts no gap.
+// newGroupMembers returns nil unless the command imports an export that may lack a type's history.
 func (r *importRun) newGroupMembers() *groupMembers {
-	request := r.options.Request
 	imported := r.state.getCoverage(r.state.Runs)
-	if request == nil || r.options.AllowsGap || (r.plan.Options.IsComplete && imported["Patient"] == nil) {
-		return nil
-	}
-	types := slices.AppendSeq(r.listCoveredTypes(imported), maps.Keys(imported))
+	coveredTypes := r.listCoveredTypes(imported)
+	types := slices.AppendSeq(slices.Clone(coveredTypes), maps.Keys(imported))
 	slices.Sort(types)
 	types = slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
-		return !fhir.MayHavePatient(resourceType) || resourceType == "Patient" || r.hasHistory(resourceType)
+		isStated := r.options.HasMemberHistory && slices.Contains(coveredTypes, resourceType)
+		return !fhir.MayHavePatient(resourceType) || resourceType == "Patient" || isStated || r.hasHistory(resourceType)
 	})
-	if len(types) == 0 {
+	if len(types) == 0 || !r.plan.HasFiles() {
 		return nil
 	}
-	var chartsWithResources map[string]bool
-	if imported["Patient"] == nil && request.SelectsGroup() {
-		chartsWithResources = map[string]bool{}
-	}
-	return &groupMembers{
-		chartsWithResources: chartsWithResources,
-		claims:              map[chartPatient]bool{},
-		removed:             map[chartPatient]bool{},
-		newPatients:         map[fhir.SourcePatient]bool{},
+	members := &groupMembers{
+		isWholeServer:       !r.selectsGroup(imported),
 		types:               types,
-		isWholeServer:       !request.SelectsGroup(),
+		claims:              map[fhir.SourcePatient]memberClaim{},
+		removals:            map[fhir.SourcePatient][]patientRemoval{},
+		chartsWithOmissions: map[string]bool{},
+		newPatients:         map[fhir.SourcePatient]bool{},
 	}
+	if imported["Patient"] == nil && !members.isWholeServer {
+		members.chartsWithResources = map[string]bool{}
+	}
+	return members
+}
+
+// selectsGroup reports whether the export may be of a Group. Files without a manifest have the selection of the
+// earlier exports, whose hash does not tell a Group from a filter.
+func (r *importRun) selectsGroup(imported coverage) bool {
+	if r.options.Request != nil {
+		return r.options.Request.SelectsGroup()
+	}
+	isRestricted := func(resourceType string) bool {
+		return normalizeScope(imported.findSelection(resourceType)) != serverScope
+	}
+	if imported["Patient"] != nil {
+		return isRestricted("Patient")
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(imported)), isRestricted)
 }
 
 // hasHistory reports whether the export has all resources of resourceType of a new member.
 func (r *importRun) hasHistory(resourceType string) bool {
-	selectsAllTypes := len(r.plan.Options.RequestedTypes) == 0 && !r.plan.MayOmitType(resourceType)
+	selectsAllTypes := r.options.Request != nil && len(r.plan.Options.RequestedTypes) == 0 && !r.plan.MayOmitType(resourceType)
 	return r.plan.CompleteTypes[resourceType] || (r.plan.Options.IsComplete && selectsAllTypes)
 }
 
 // addGroupClaim notes the claim of current, whose binding before the export is base.
 func (s *bindingStage) addGroupClaim(current *patientCase, base identity.Binding) {
-	if s.group == nil || current.claim.ChartID == "" {
-		return
-	}
+	isClaimed := current.claim.ChartID != ""
+	// No list takes the Patient of a duplicate, so only its binding can record an omission.
+	isOmitted := !isClaimed && base.SameAs != 0 && slices.Contains(s.coverage.CompleteTypes, "Patient")
 	s.stageMutex.Lock()
 	defer s.stageMutex.Unlock()
-	s.group.claims[chartPatient{current.patient, current.claim.ChartID}] = base.ChartID != ""
+	if isOmitted || (isClaimed && base.IsAbsent()) {
+		s.absenceChanges[current.patient] = isOmitted
+		s.gapShards.AddShard(plan.GetPatientShard(current.patient))
+	}
+	if s.group != nil && isClaimed {
+		s.group.claims[current.patient] = memberClaim{
+			chartID: current.claim.ChartID, hasPatient: len(current.claim.Persons) > 0,
+			wasBound: base.ChartID != "", wasAbsent: base.IsAbsent(),
+		}
+	}
 }
 
-// addRemovedMembers notes the patients whose Patient resources have left the list with key, and the charts that
-// still have resources.
+// addRemovedMembers notes what the ledger of the list with key shows about the presence of its patients.
 func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
 	if s.group == nil {
 		return
 	}
 	s.stageMutex.Lock()
 	defer s.stageMutex.Unlock()
+	chartID, isPatientKey := chart.ParsePatientID(key), chart.IsPatientKey(key)
 	if s.group.chartsWithResources != nil && ledger.HasResources() {
-		s.group.chartsWithResources[chart.ParsePatientID(key)] = true
-	}
-	if !chart.IsPatientKey(key) {
-		return
+		s.group.chartsWithResources[chartID] = true
 	}
 	for name, row := range ledger.Rows {
+		if !isPatientKey {
+			if row.State.Presence == order.Omitted {
+				s.group.chartsWithOmissions[chartID] = true
+			}
+			continue
+		}
+		patient := fhir.HashPatientID(fhir.Reference{Name: name}.GetID())
 		isWithheld := slices.ContainsFunc(row.Unordered, func(s merge.Statement) bool { return s.State.Presence == order.Incomplete })
-		if isWithheld || row.State.Presence == order.Omitted || (row.IsRemovedAtSource() && !s.group.isWholeServer) {
-			sourceID := fhir.Reference{Name: name}.GetID()
-			s.group.removed[chartPatient{fhir.HashPatientID(sourceID), chart.ParsePatientID(key)}] = true
+		if isWithheld || row.IsRemovedAtSource() {
+			removal := patientRemoval{chartID: chartID, isDeleted: !isWithheld && row.State.Presence == order.Deleted}
+			s.group.removals[patient] = append(s.group.removals[patient], removal)
+		} else if row.State.Presence == order.Present {
+			s.group.present = append(s.group.present, patient)
 		}
 	}
+}
+
+// isReturning reports whether the source had removed or withheld patient. It requires that g.present is sorted.
+func (g *groupMembers) isReturning(patient fhir.SourcePatient, claim memberClaim) bool {
+	_, isPresent := slices.BinarySearch(g.present, patient)
+	return claim.wasAbsent || slices.ContainsFunc(g.removals[patient], func(removal patientRemoval) bool {
+		// Other resources may still refer to a deleted patient, as after a merge.
+		isReference := removal.isDeleted && g.isWholeServer && !claim.hasPatient && !g.chartsWithOmissions[removal.chartID]
+		return !isReference && (removal.chartID == claim.chartID || !isPresent)
+	})
 }
 
 // findNewMembers follows decideBindings, and makes storeVerdicts visit the bindings of the patients that it finds.
@@ -105,22 +160,30 @@ func (s *bindingStage) findNewMembers() {
 	if s.group == nil {
 		return
 	}
-	for claim, wasBound := range s.group.claims {
+	slices.Sort(s.group.present)
+	for patient, claim := range s.group.claims {
 		mayHaveLeft := s.group.chartsWithResources != nil && !s.group.chartsWithResources[claim.chartID]
-		if (!wasBound && !s.group.isWholeServer) || s.group.removed[claim] || mayHaveLeft {
-			s.group.newPatients[claim.patient] = true
-			s.addShard(&s.gapShards, plan.GetPatientShard(claim.patient))
+		if (!claim.wasBound && !s.group.isWholeServer) || mayHaveLeft || s.group.isReturning(patient, claim) {
+			s.group.newPatients[patient] = true
+			s.addShard(&s.gapShards, plan.GetPatientShard(patient))
 		}
 	}
 }
 
-// openMemberGaps gives a bound patient who has joined the Group the gaps that only a complete export closes.
+// openMemberGaps gives a patient who has joined or returned the gaps that only a complete export closes, even while it
+// is blocked. It also records the omission or the return of a duplicate.
 func (s *bindingStage) openMemberGaps(patient fhir.SourcePatient, binding *identity.Binding) {
-	if s.group == nil || !s.group.newPatients[patient] || binding.ChartID == "" {
+	if binding.ClaimedChartID == "" {
+		return
+	}
+	if isAbsent, isChanged := s.absenceChanges[patient]; isChanged {
+		binding.SetAbsent(isAbsent, s.coverage.Export, s.source.RunNumber)
+	}
+	if s.group == nil || !s.group.newPatients[patient] {
 		return
 	}
 	for _, resourceType := range s.group.types {
-		gap := identity.Gap{Export: s.coverage.Export, Type: resourceType, Cause: identity.Unrepeatable, RunNumber: s.source.RunNumber}
+		gap := identity.Gap{Export: s.coverage.Export, Type: resourceType, Cause: identity.Joined, RunNumber: s.source.RunNumber}
 		binding.Gaps = identity.AddGap(binding.Gaps, gap)
 	}
 }

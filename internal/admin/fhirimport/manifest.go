@@ -58,13 +58,13 @@ func checkRequest(manifest fhir.Manifest, input *plan.Options, options *ImportOp
 	return nil
 }
 
-// checkFilter refuses a filtered increment, unless the operator accepts that it may lack changes.
+// checkFilter refuses a filtered increment, unless the operator states that no resource can leave the filter.
 func (r *importRun) checkFilter() error {
-	if r.options.Request == nil || !r.options.Request.HasFilter() || r.plan.Options.IsComplete || r.options.AllowsGap {
+	if r.options.Request == nil || !r.options.Request.HasFilter() || r.plan.Options.IsComplete || r.options.HasConstantFilter {
 		return nil
 	}
 	return errors.New("the incremental export has a _typeFilter, so it lacks each resource that has left the filter, and no list was written; " +
-		"export without it, or pass --allow-gap if the source never changes the filtered elements")
+		"export without it, or pass --constant-filter if the source never changes the filtered elements")
 }
 
 // checkRequestPath refuses an export whose request may have selected only patient, who is in the export or has a binding.

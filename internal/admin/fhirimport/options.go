@@ -11,16 +11,18 @@ import (
 // ImportOptions configure Import. The callbacks may be nil, and are called one at a time.
 type ImportOptions struct {
 	bulk.Options
-	Start            CommandStart  // zero means the call of Import
-	ExportedAt       time.Time     // may be zero
-	Since            time.Time     // the export has the changes after this time; zero if that is unknown or the export is complete
-	Request          *fhir.Request // of the manifest; nil without one
-	AllowsGap        bool          // import the export although earlier changes of the source may be missing
-	HasPatientMap    bool          // the plan was loaded with a patient map
-	SharesPatientIDs bool          // the source's patient IDs are the cluster's
-	MaxRemovals      *int64        // nil means the default limits
-	IsDryRun         bool          // only read the cluster
-	Resolutions      map[merge.Conflict]merge.Resolution
+	Start             CommandStart  // zero means the call of Import
+	ExportedAt        time.Time     // may be zero
+	Since             time.Time     // the export has the changes after this time; zero if that is unknown or the export is complete
+	Request           *fhir.Request // of the manifest; nil without one
+	AllowsGap         bool          // import the export although earlier changes of the source may be missing
+	HasMemberHistory  bool          // the export has all resources of its types of each patient who has joined or returned
+	HasConstantFilter bool          // the source never changes the elements that the request's _typeFilter tests
+	HasPatientMap     bool          // the plan was loaded with a patient map
+	SharesPatientIDs  bool          // the source's patient IDs are the cluster's
+	MaxRemovals       *int64        // nil means the default limits
+	IsDryRun          bool          // only read the cluster
+	Resolutions       map[merge.Conflict]merge.Resolution
 	// ReviewedChartIDs are charts that may lose or change their person although clients have edited them.
 	ReviewedChartIDs []string
 

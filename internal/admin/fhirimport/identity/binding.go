@@ -191,9 +191,9 @@ func (b *Binding) SetState(next State, runNumber int64) {
 // RevertRuns takes back what the undone runs have done to the binding, unless a remaining run depends on it.
 // rows are the patient's after the undo.
 func (b *Binding) RevertRuns(isUndone func(runNumber int64) bool, rows []LedgerRow) {
-	b.revertGaps(isUndone)
+	b.revertGaps(isUndone, rows)
 	for _, revision := range slices.Backward(b.History) {
-		isSkippedLater := func(gap Gap) bool { return gap.RunNumber > revision.RunNumber && gap.isOpen() }
+		isSkippedLater := func(gap Gap) bool { return gap.RunNumber > revision.RunNumber && gap.lacksResources() }
 		isStatedLater := func(row LedgerRow) bool { return row.RunNumber > revision.RunNumber && row.ChartID == b.ChartID }
 		isInUse := revision.Previous.ChartID != b.ChartID && slices.ContainsFunc(rows, isStatedLater)
 		if !isUndone(revision.RunNumber) || isInUse || slices.ContainsFunc(b.Gaps, isSkippedLater) {

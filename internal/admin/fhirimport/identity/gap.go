@@ -16,8 +16,12 @@ type GapCause uint8
 const (
 	Skipped      GapCause = iota // the chart was blocked during the import of the export
 	Removed                      // the export's entries have left a chart whose binding has ended
-	Unrepeatable                 // the gap is for several exports, for a new member of a Group, or for an export that predates the person
+	Unrepeatable                 // the gap is for several exports, or for an export that predates the person
+	Joined                       // the patient has joined a Group or has returned, in an export without its history
 )
+
+// absenceType is the Type of a Gap that only records an export which has omitted the patient. It affects no list.
+const absenceType = ""
 
 // Gap is an export whose resources of one type a patient's chart may lack.
 type Gap struct {
@@ -47,17 +51,39 @@ func (c Coverage) Position() Position {
 
 func (g Gap) isOpen() bool { return len(g.ClosingRuns) == 0 }
 
+func (g Gap) lacksResources() bool { return g.isOpen() && g.Type != absenceType }
+
+func (g Gap) isRepeatable() bool { return g.Cause == Skipped || g.Cause == Removed }
+
+func (g Gap) isFollowedBy(export order.Export) bool {
+	return export.OrderOmission(order.SourceState{Export: g.Export}) == order.Newer
+}
+
+// IsAbsent reports whether SetAbsent has recorded an omission of the patient, and no return since.
+func (b Binding) IsAbsent() bool {
+	return slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.isOpen() && gap.Type == absenceType })
+}
+
+// SetAbsent records that export, which the run with runNumber imports, omits or has the patient.
+func (b *Binding) SetAbsent(isAbsent bool, export order.Export, runNumber int64) {
+	if isAbsent {
+		b.Gaps = AddGap(b.Gaps, Gap{Export: export, Type: absenceType, Cause: Unrepeatable, RunNumber: runNumber})
+		return
+	}
+	b.closeGaps(runNumber, func(gap Gap) bool { return gap.Type == absenceType && gap.isFollowedBy(export) })
+}
+
 // IsClosedBy reports whether coverage is the same export, or a newer one that is complete for the gap's type.
 func (g Gap) IsClosedBy(coverage Coverage) bool {
 	isComplete := slices.Contains(coverage.CompleteTypes, g.Type)
-	if slices.Contains(coverage.Sequences, g.Export.Sequence) && g.Cause != Unrepeatable {
+	if slices.Contains(coverage.Sequences, g.Export.Sequence) && g.isRepeatable() {
 		return isComplete || !g.IsComplete
 	}
-	return isComplete && coverage.Export.OrderOmission(order.SourceState{Export: g.Export}) == order.Newer
+	return isComplete && g.isFollowedBy(coverage.Export)
 }
 
 // HasOpenGap reports whether the patient's chart may lack resources of an export.
-func (b Binding) HasOpenGap() bool { return slices.ContainsFunc(b.Gaps, Gap.isOpen) }
+func (b Binding) HasOpenGap() bool { return slices.ContainsFunc(b.Gaps, Gap.lacksResources) }
 
 // ListIncompleteKeys returns the sorted keys of the bound chart's lists that may lack resources of an export.
 // The Patient list is not among them, because writing that record would change what the chart admits.
@@ -75,7 +101,7 @@ func (b Binding) ListIncompleteKeys() (keys []string) {
 func (b Binding) SummarizeGaps() (types []string, runNumbers []int64) {
 	isRepeatable := true
 	for _, gap := range b.Gaps {
-		if gap.isOpen() {
+		if gap.lacksResources() {
 			types = append(types, gap.Type)
 			runNumbers = append(runNumbers, gap.RunNumber)
 			isRepeatable = isRepeatable && gap.Cause == Skipped && gap.Export.Sequence >= b.PersonStart.Sequence
@@ -98,6 +124,9 @@ func AddGap(gaps []Gap, next Gap) []Gap {
 		case gap.Type != next.Type:
 		case gap.RunNumber == next.RunNumber && gap.Export.Sequence == next.Export.Sequence:
 			gaps[index].ClosingRuns = nil
+			if next.Cause == Joined {
+				gaps[index].Cause = Joined
+			}
 			return gaps
 		case gap.isOpen():
 			openIndexes = append(openIndexes, index)
@@ -123,16 +152,24 @@ func mergeGaps(first, second Gap) Gap {
 
 // CloseGaps records that the run with runNumber imports coverage into the patient's chart.
 func (b *Binding) CloseGaps(coverage Coverage, runNumber int64) {
+	b.closeGaps(runNumber, func(gap Gap) bool { return gap.IsClosedBy(coverage) })
+}
+
+func (b *Binding) closeGaps(runNumber int64, isClosed func(Gap) bool) {
 	b.Gaps = slices.Clone(b.Gaps)
 	for index, gap := range b.Gaps {
-		if gap.IsClosedBy(coverage) && !slices.Contains(gap.ClosingRuns, runNumber) {
+		if isClosed(gap) && !slices.Contains(gap.ClosingRuns, runNumber) {
 			b.Gaps[index].ClosingRuns = append(slices.Clip(gap.ClosingRuns), runNumber)
 		}
 	}
 }
 
-func (b *Binding) revertGaps(isUndone func(runNumber int64) bool) {
-	b.Gaps = slices.DeleteFunc(slices.Clone(b.Gaps), func(gap Gap) bool { return isUndone(gap.RunNumber) })
+// revertGaps keeps the gap of a join while a later run states the patient, because that run has opened none.
+func (b *Binding) revertGaps(isUndone func(runNumber int64) bool, rows []LedgerRow) {
+	b.Gaps = slices.DeleteFunc(slices.Clone(b.Gaps), func(gap Gap) bool {
+		isStatedLater := func(row LedgerRow) bool { return row.IsPresent && row.RunNumber > gap.RunNumber }
+		return isUndone(gap.RunNumber) && (gap.Cause != Joined || !slices.ContainsFunc(rows, isStatedLater))
+	})
 	for index, gap := range b.Gaps {
 		b.Gaps[index].ClosingRuns = slices.DeleteFunc(slices.Clone(gap.ClosingRuns), isUndone)
 	}
