@@ -96,6 +96,7 @@ func addReviewedChartFlag(command *cobra.Command, chartIDs *[]string) {
 func (f *importFlags) addExportFlags(command *cobra.Command) {
 	set := command.Flags()
 	set.StringVar(&f.manifestPath, "manifest", "", "the export's manifest `FILE`, in the directory of its downloaded files")
+	set.StringVar(&f.run.RequestURL, "request", "", "the `URL` of the export's request, if the manifest omits it")
 	set.BoolVar(&f.input.IsComplete, "complete", false, "the export has all resources of its types; remove the source's others")
 	set.TimeVar(&f.run.Since, "since", time.Time{}, []string{time.RFC3339},
 		"the export has the changes since `TIME`, its _since parameter (default the manifest's)")
@@ -153,6 +154,9 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) (err 
 	}
 	if f.input.ExcludedStatuses, err = fhir.ParseExcludedStatuses(f.excludedStatuses); err != nil {
 		return newUsageError("--exclude-status: %w", err)
+	}
+	if f.manifestPath == "" && f.run.RequestURL != "" {
+		return newUsageError("--request is %q, expected --manifest too", f.run.RequestURL)
 	}
 	if f.manifestPath == "" {
 		return nil

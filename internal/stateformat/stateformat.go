@@ -16,7 +16,7 @@ const (
 	First   = 1
 	Current = 4
 	// LastingMarks has the layout of Current. Release 0.6.0 refuses it, so a shard has it while that release would
-	// wrongly clear its marks.
+	// wrongly clear its marks or misread its gaps.
 	LastingMarks = 5
 )
 

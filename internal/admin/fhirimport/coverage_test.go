@@ -123,7 +123,7 @@ func TestExportOfAnotherSelectionClosesNoGap(t *testing.T) {
 	c.checkConflicts(c.newManifestImport(getDay(1), "", formatAllergy("a", 0, "latex"), egg))
 	filtered := c.newManifestImport(getDay(2), "_since=2026-01-01T00:00:00Z"+filter, egg)
 	c.checkRefusal(filtered, "Group or _typeFilter")
-	filtered.AllowsGap = true
+	filtered.AllowsGap, filtered.HasConstantFilter = true, true
 	c.checkConflicts(filtered)
 	c.checkRefusal(c.newManifestImport(getDay(3), "_since=2026-01-02T00:00:00Z"), "end at 2026-01-01")
 

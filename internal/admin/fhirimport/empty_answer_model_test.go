@@ -36,6 +36,7 @@ type modelRequest struct {
 	omitsAllergy  bool     // the server leaves out the allergies, with a warning
 	isIrregular   bool     // the export has only the Patients that a POST request has named
 	allowsGap     bool
+	hasHistory    bool // the server adds the earlier resources of a Group's members, and the operator states that
 }
 
 // answerModel checks every empty answer against the true server.
@@ -108,8 +109,7 @@ func (m *answerModel) exportRequest(request modelRequest) testImport {
 			}
 			lines = append(lines, line)
 		}
-		// An operator passes --allow-gap for a Group only if its server adds a new member's history.
-		isInPeriod := patient.allergyDay > request.sinceDay || (request.group != 0 && request.allowsGap)
+		isInPeriod := patient.allergyDay > request.sinceDay || (request.group != 0 && request.hasHistory)
 		isSelected := request.hasType(allergyType) && !request.selectsFood && !request.omitsAllergy
 		if isSelected && patient.allergyDay != 0 && patient.allergyDay <= request.day && isInPeriod {
 			lines = append(lines, formatAllergy(fmt.Sprint("a", id), id, "latex"))
@@ -119,7 +119,8 @@ func (m *answerModel) exportRequest(request modelRequest) testImport {
 		lines = append(lines, formatUnsupportedWarning("a type was left out"))
 	}
 	next := m.newRequestImport(request.day, request.formatURL(), lines...)
-	next.AllowsGap = request.allowsGap
+	next.AllowsGap, next.HasConstantFilter = request.allowsGap, request.selectsFood
+	next.HasMemberHistory = request.group != 0 && request.hasHistory
 	next.input.IsComplete = next.input.IsComplete && !request.isIrregular
 	return next
 }
@@ -171,6 +172,7 @@ func (m *answerModel) checkAnswers(currentDay int) {
 func (m *answerModel) drawRequest(day, group int, changesScope bool) modelRequest {
 	isDrawn := func(inverseProbability int) bool { return m.random.IntN(inverseProbability) == 0 }
 	request := modelRequest{day: day, group: group, omitsAllergy: isDrawn(8), allowsGap: isDrawn(3)}
+	request.hasHistory = request.allowsGap != (day%5 == 0) // Each flag also occurs without the other.
 	if isDrawn(6) {
 		request.day = 1 + m.random.IntN(day)
 	}
@@ -267,7 +269,7 @@ func TestRegularExportsAnswerForEveryPatient(t *testing.T) {
 		"_type":              {{types: []string{patientType, allergyType}}},
 		"allergies first":    {{types: []string{allergyType}}, {types: []string{patientType}}},
 		"Patients first":     {{types: []string{patientType}}, {types: []string{allergyType}}},
-		"Group with history": {{group: 1, allowsGap: true}},
+		"Group with history": {{group: 1, hasHistory: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

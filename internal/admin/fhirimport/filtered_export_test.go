@@ -11,6 +11,8 @@ func TestFilteredIncrementNeedsTheOperatorsStatement(t *testing.T) {
 	increment := c.newRequestImport(2, "$export?_since=2026-01-01T00:00:00Z&"+foodFilter, formatAllergy("b", 0, "soy"))
 	c.checkRefusal(increment, "has left the filter")
 	increment.AllowsGap = true
+	c.checkRefusal(increment, "--constant-filter")
+	increment.AllowsGap, increment.HasConstantFilter = false, true
 	c.checkConflicts(increment)
 	c.CheckLists("egg soy")
 }

@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 )
 
-// In each test of expectServedList, the source has an allergy of chart 0 that its list lacks.
+// In each test of checkUnservedList, the source has an allergy of chart 0 that its list lacks.
 
 const (
 	serverRequest    = "$export?_type=Patient,AllergyIntolerance"
@@ -41,22 +41,27 @@ func (c *testCluster) omitPatientOfA(mapRows ...string) {
 	}
 }
 
-// expectServedList runs importExports, after which a search of the allergies of chart 0 must fail.
-func expectServedList(t *testing.T, bugID string, importExports func(*testCluster)) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, bugID, servedListOutput, func(t *testing.T) {
-		m := &answerModel{testCluster: newMemoryCluster(t)}
-		importExports(m.testCluster)
-		list, err := m.Records.Read(t.Context(), formatKey(0))
-		requireNoError(t, err)
-		if m.readsAsEmpty(0) || (m.hasImportedAllergy(0) && !list.IsIncomplete()) {
-			t.Error(servedListOutput + ", expected an error")
-		}
-	})
+// checkUnservedList runs importExports, after which a search of the allergies of chart 0 must fail.
+func checkUnservedList(t *testing.T, importExports func(*testCluster)) {
+	m := &answerModel{testCluster: newMemoryCluster(t)}
+	importExports(m.testCluster)
+	list, err := m.Records.Read(t.Context(), formatKey(0))
+	requireNoError(t, err)
+	if m.readsAsEmpty(0) || (m.hasImportedAllergy(0) && !list.IsIncomplete()) {
+		t.Error(servedListOutput + ", expected an error")
+	}
 }
 
+// expectServedList is checkUnservedList for an open bug.
+func expectServedList(t *testing.T, bugID string, importExports func(*testCluster)) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, bugID, servedListOutput, func(t *testing.T) { checkUnservedList(t, importExports) })
+}
+
+// s4client-1
 func TestPatientWhoReturnsWithoutAManifestHasAGap(t *testing.T) {
-	expectServedList(t, "s4client-1", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		c.omitPatientOfA()
 		returning := c.newImport("north", formatPatient(0, "A", 1940)).refuseGaps()
 		returning.Since, returning.ExportedAt = getDay(2), getDay(3)
@@ -64,8 +69,10 @@ func TestPatientWhoReturnsWithoutAManifestHasAGap(t *testing.T) {
 	})
 }
 
+// s4client-2
 func TestDuplicateWhoRejoinsAGroupHasAGap(t *testing.T) {
-	expectServedList(t, "s4client-2", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		importDay := func(day int, request string, lines ...string) {
 			c.requireImport(c.addPatientMap(c.newRequestImport(day, request, lines...), "8,0,", "7,0,8"))
 		}
@@ -76,25 +83,24 @@ func TestDuplicateWhoRejoinsAGroupHasAGap(t *testing.T) {
 	})
 }
 
-// The test passes once either the first increment needs no flag, or the flag leaves the check of the period in force.
+// s4client-3
 func TestFlagOfAFilteredIncrementAcceptsNoSkippedExport(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "s4client-3", "the import has succeeded", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		const request = "$export?_type=MedicationRequest&_typeFilter=MedicationRequest%3Fintent%3Dorder"
-		c.checkConflicts(c.newRequestImport(1, request, formatOrder("a", "active")))
-		regular := c.newRequestImport(2, addSince(request, 1), formatOrder("b", "active"))
-		_, _, err := c.runImport(t.Context(), regular)
-		regular.AllowsGap = err != nil
-		c.checkConflicts(regular)
-		following := c.newRequestImport(4, addSince(request, 3), formatOrder("c", "active"))
-		following.AllowsGap = regular.AllowsGap
-		c.checkReported(following)
-	})
+	c := newMemoryCluster(t)
+	const request = "$export?_type=MedicationRequest&_typeFilter=MedicationRequest%3Fintent%3Dorder"
+	c.checkConflicts(c.newRequestImport(1, request, formatOrder("a", "active")))
+	regular := c.newRequestImport(2, addSince(request, 1), formatOrder("b", "active"))
+	regular.HasConstantFilter = true
+	c.checkConflicts(regular)
+	following := c.newRequestImport(4, addSince(request, 3), formatOrder("c", "active")).stateMemberHistory()
+	following.HasConstantFilter = true
+	c.checkRefusal(following, "end at 2026-01-02")
 }
 
+// s4client-4
 func TestAcceptedGapProvesNoHistoryOfANewMember(t *testing.T) {
-	expectServedList(t, "s4client-4", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		c.checkConflicts(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)))
 		late := c.newRequestImport(2, addSince(groupRequest, 1), formatAllergy("b", 1, "soy"))
 		following := c.newRequestImport(3, addSince(groupRequest, 2), formatPatient(0, "A", 1940))
@@ -104,8 +110,10 @@ func TestAcceptedGapProvesNoHistoryOfANewMember(t *testing.T) {
 	})
 }
 
+// s4client-5
 func TestPatientWhoReturnsAfterAResolvedRedactionHasAGap(t *testing.T) {
-	expectServedList(t, "s4client-5", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		patient := formatPatient(0, "A", 1940)
 		c.checkConflicts(c.newRequestImport(1, serverRequest, patient, formatAllergy("a", 0, "penicillin")))
 		c.requireImport(c.newRequestImport(2, serverRequest, formatRedactedPatient(0)))
@@ -114,8 +122,10 @@ func TestPatientWhoReturnsAfterAResolvedRedactionHasAGap(t *testing.T) {
 	})
 }
 
+// s4client-6
 func TestGapOfAReturnedPatientOutlastsTheUndoAndRepetitionOfItsRun(t *testing.T) {
-	expectServedList(t, "s4client-6", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		c.omitPatientOfA()
 		patient := formatPatient(0, "A", 1940)
 		returning := c.newRequestImport(3, addSince(serverRequest, 2), patient)
@@ -143,16 +153,20 @@ func TestFilterOnActiveAllergiesProvesNoEmptyList(t *testing.T) {
 	})
 }
 
+// s4client-9
 func TestPatientWhoReturnsToAnotherChartHasAGap(t *testing.T) {
-	expectServedList(t, "s4client-9", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		c.omitPatientOfA("0,2,", "1,1,")
 		returning := c.newRequestImport(3, addSince(serverRequest, 2), formatPatient(0, "A", 1940))
 		c.confirmIdentities(c.addPatientMap(returning, "0,0,", "1,1,"))
 	})
 }
 
+// s4client-10
 func TestConfirmedNewMemberHasAGap(t *testing.T) {
-	expectServedList(t, "s4client-10", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		c.checkConflicts(c.newImport("south", formatPatient(0, "Adah", 1940)))
 		c.checkConflicts(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)).sharePatientIDs())
 		joining := c.newRequestImport(2, addSince(groupRequest, 1), formatPatient(0, "Ada", 1940), formatAllergy("b", 0, "latex"))
@@ -160,8 +174,10 @@ func TestConfirmedNewMemberHasAGap(t *testing.T) {
 	})
 }
 
+// s4client-11
 func TestManifestWithoutARequestProvesNoHistoryOfANewPatient(t *testing.T) {
-	expectServedList(t, "s4client-11", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		for index, patient := range []string{formatPatient(1, "B", 1950), formatPatient(0, "A", 1940)} {
 			path := filepath.Join(filepath.Dir(c.writeLines(patient)[0]), "manifest.json")
 			manifest := fmt.Appendf(nil, `{"transactionTime":"2026-01-0%dT00:00:00Z","output":[{"url":"export.ndjson"}]}`, index+1)
@@ -170,14 +186,20 @@ func TestManifestWithoutARequestProvesNoHistoryOfANewPatient(t *testing.T) {
 			if next.input.IsComplete = index == 0; index > 0 {
 				next.Since = getDay(index)
 			}
+			if index > 0 && ApplyManifest(path, &next.input, &next.ImportOptions) == nil {
+				c.t.Fatal("an incremental manifest without a request was accepted, expected a refusal")
+			}
+			next.RequestURL = "https://ehr.example/fhir/" + groupRequest
 			requireNoError(c.t, ApplyManifest(path, &next.input, &next.ImportOptions))
 			c.requireImport(next)
 		}
 	})
 }
 
+// s4client-12
 func TestMemberWhoJoinsInTheFirstExportOfPatientsHasAGap(t *testing.T) {
-	expectServedList(t, "s4client-12", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		const request = "Group/1/$export?_type="
 		c.checkConflicts(c.newRequestImport(1, request+allergyType, formatAllergy("a", 1, "soy")))
 		c.requireImport(c.newRequestImport(2, request+patientType, formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)))

@@ -17,6 +17,11 @@ func ApplyManifest(path string, input *plan.Options, options *ImportOptions) err
 	if err != nil {
 		return err
 	}
+	if options.RequestURL != "" {
+		if err := manifest.Request.SetURL(options.RequestURL, input.BaseURL); err != nil {
+			return fmt.Errorf("--request: %w", err)
+		}
+	}
 	if err := checkRequest(manifest, input, options); err != nil {
 		return fmt.Errorf("manifest %s: %w", path, err)
 	}
@@ -40,6 +45,9 @@ func checkRequest(manifest fhir.Manifest, input *plan.Options, options *ImportOp
 	case manifest.TransactionTime.Unix() <= 0 || manifest.TransactionTime.Before(since):
 		return fmt.Errorf("transactionTime is %s, expected a time after 1970 and after the export's _since",
 			manifest.TransactionTime.Format(time.RFC3339))
+	case !request.HasURL() && (!input.IsComplete || len(input.RequestedTypes) > 0):
+		return errors.New("it has no request, so the export may be of a Group and lack a new member's earlier resources; " +
+			"pass the request's URL with --request")
 	case len(request.Types) > 0 && len(input.RequestedTypes) > 0:
 		return errors.New("its request has _type, so omit --type")
 	case !request.Since.IsZero() && !options.Since.IsZero():

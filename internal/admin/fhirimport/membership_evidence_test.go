@@ -60,7 +60,7 @@ func TestIncrementWithHistoryConfirmsNoEarlierMember(t *testing.T) {
 	for day := 3; day < answerModelDayCount+3; day++ {
 		request := fmt.Sprintf("%s,AllergyIntolerance&_since=2026-01-%02dT00:00:00Z", groupPatients, max(1, day-2))
 		next := c.newRequestImport(day, request, formatPatient(2, "C", 1960))
-		next.AllowsGap = true
+		next.AllowsGap, next.HasMemberHistory = true, true
 		c.checkConflicts(next)
 		c.checkExported(false)
 		if sources := c.listSourcesWithoutAllergies(2); len(sources) > 0 {

@@ -56,6 +56,11 @@ func (i testImport) refuseGaps() testImport {
 	return i
 }
 
+func (i testImport) stateMemberHistory() testImport {
+	i.HasMemberHistory = true
+	return i
+}
+
 func (i testImport) limitRemovals() testImport {
 	i.MaxRemovals = nil
 	return i

@@ -45,7 +45,9 @@ func TestEveryStatedLinkMarksBothChartsUntilItIsResolved(t *testing.T) {
 	}
 	sequels := map[string]func(*testCluster){
 		"removal": func(c *testCluster) { c.checkError(addMap(c, c.newImport("north", others...)).markComplete(), nil) },
-		"no link": func(c *testCluster) { c.checkError(addMap(c, c.newImport("north", unlinked)), nil) },
+		"no link": func(c *testCluster) {
+			c.checkError(addMap(c, c.newImport("north", unlinked)).stateMemberHistory(), nil)
+		},
 		"undo": func(c *testCluster) {
 			_, err := c.undoRun("north-2")
 			requireNoError(c.t, err)

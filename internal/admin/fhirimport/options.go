@@ -15,6 +15,7 @@ type ImportOptions struct {
 	ExportedAt        time.Time     // may be zero
 	Since             time.Time     // the export has the changes after this time; zero if that is unknown or the export is complete
 	Request           *fhir.Request // of the manifest; nil without one
+	RequestURL        string        // for ApplyManifest, if the manifest has no request
 	AllowsGap         bool          // import the export although earlier changes of the source may be missing
 	HasMemberHistory  bool          // the export has all resources of its types of each patient who has joined or returned
 	HasConstantFilter bool          // the source never changes the elements that the request's _typeFilter tests

@@ -66,7 +66,7 @@ func TestMarkOfARemovedPatientsListEnds(t *testing.T) {
 		conflicts := c.checkConflicts(c.newExportWithoutPatient(), merge.ReasonOutOfDate, bothChanged)
 		switch ending {
 		case "return":
-			c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")))
+			c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")).stateMemberHistory())
 		case "removal":
 			c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1]))
 		default:

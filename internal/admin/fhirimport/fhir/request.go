@@ -36,6 +36,18 @@ type Request struct {
 // SelectsGroup reports whether the export has only the members of a Group.
 func (r Request) SelectsGroup() bool { return r.groupID != "" }
 
+// HasURL reports whether the request is known. Newer versions of the Bulk Data guide let a manifest omit it.
+func (r Request) HasURL() bool { return r.operationURL != "" }
+
+// SetURL supplies the request that a manifest omits. baseURL is as in LoadManifest.
+func (r *Request) SetURL(requestURL, baseURL string) (err error) {
+	if r.HasURL() {
+		return errors.New("the manifest has a request, so omit the flag")
+	}
+	*r, err = parseRequest(requestURL, baseURL)
+	return err
+}
+
 // HasFilter reports whether the request has a _typeFilter.
 func (r Request) HasFilter() bool {
 	return slices.ContainsFunc(r.filters, func(filter string) bool { return filter != "" })
@@ -103,7 +115,7 @@ var operationPattern = regexp.MustCompile(`(?i)(?:(?:([^/]*)/)?([^/]*)/)?(?:_his
 // parsePath sets what the path of r.operationURL selects. It accepts only an export of a whole server, of all patients
 // or of a Group. baseURL is the server's, or empty if that is unknown.
 func (r *Request) parsePath(baseURL string) error {
-	if r.operationURL == "" { // newer versions of the Bulk Data guide make the member optional
+	if !r.HasURL() {
 		return nil
 	}
 	operation := r.operationURL

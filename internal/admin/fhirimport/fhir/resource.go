@@ -211,7 +211,7 @@ func parseResource(line []byte, members rawjson.Object, digest Digest, options O
 			return Resource{}, err
 		}
 	}
-	if resourceType == patientType && options.PatientMap.IsDuplicate(id) && !ReportsDeath(members) {
+	if resourceType == patientType && options.PatientMap.IsDuplicate(id) && !ReportsDeath(members) && !resource.IsIncomplete {
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
 	resource.IsExcluded = !resource.IsIncomplete && options.ExcludedStatuses.excludesResource(resourceType, members)

@@ -64,6 +64,11 @@ func (b Binding) IsAbsent() bool {
 	return slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.isOpen() && gap.Type == absenceType })
 }
 
+// HasMembershipGap reports whether an open gap records a join or an omission of the patient.
+func (b Binding) HasMembershipGap() bool {
+	return b.IsAbsent() || slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.isOpen() && gap.Cause == Joined })
+}
+
 // SetAbsent records that export, which the run with runNumber imports, omits or has the patient.
 func (b *Binding) SetAbsent(isAbsent bool, export order.Export, runNumber int64) {
 	if isAbsent {
