@@ -6,7 +6,7 @@
 
 **Rule.** Every import of files looks for such patients, and opens a gap for each type whose history the export lacks. A patient has none only if:
 
-- the source has not removed or withheld its `Patient`; and
+- the source has not removed or withheld its `Patient`, or, outside a `Group`, has gone on exporting its other resources and omitted none; and
 - in a `Group`, it was bound before, and its chart has a resource if the source exports no Patients.
 
 Only a complete export closes the gap. An undo keeps it while a later run states the patient.
@@ -19,6 +19,7 @@ Only a complete export closes the gap. An undo keeps it while a later run states
 |---|---|
 | Give a gap to each patient without a present `Patient`, outside a `Group` too. | Every new patient of a regular increment would have a conflict. |
 | Give a gap to each deleted patient that a resource refers to. | The `Provenance` of a merge refers to the deleted patient. |
+| Give a gap to each patient whose `Patient` was omitted. | Seed 8810001 of `TestCorrectMapsNeedNoConfirmation` had a false conflict: the omitting export still had the allergies. |
 | Take a manifest without `request` for a `Group`'s. | A whole server would need `--member-history`, which also hides a return. |
 | Exempt files from outside the regular exports. | A patient who returns in a correction would never get a gap. |
 

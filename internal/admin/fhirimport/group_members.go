@@ -22,6 +22,8 @@ type groupMembers struct {
 	claims        map[fhir.SourcePatient]memberClaim
 	removals      map[fhir.SourcePatient][]patientRemoval
 	present       []fhir.SourcePatient // those whose Patient resources the source has in some chart
+	// lastRuns has the last run that has stated one of each patient's other resources which the source still has.
+	lastRuns map[fhir.SourcePatient]int64
 	// chartsWithOmissions has the IDs of the charts of which a complete export has omitted a resource.
 	chartsWithOmissions map[string]bool
 	// chartsWithResources has the IDs of the charts in which the source has a resource. It is nil if the source exports Patients.
@@ -39,8 +41,9 @@ type memberClaim struct {
 
 // patientRemoval is a Patient resource that the source has removed from one chart, or withheld.
 type patientRemoval struct {
-	chartID   string
-	isDeleted bool // by the source, or by the resolution of a redaction
+	chartID     string
+	omittingRun int64 // 0 unless a complete export has omitted it
+	isDeleted   bool  // by the source, or by the resolution of a redaction
 }
 
 // chartPatient is one of the source's patients in one chart.
@@ -68,6 +71,7 @@ func (r *importRun) newGroupMembers() *groupMembers {
 		claims:              map[fhir.SourcePatient]memberClaim{},
 		removals:            map[fhir.SourcePatient][]patientRemoval{},
 		chartsWithOmissions: map[string]bool{},
+		lastRuns:            map[fhir.SourcePatient]int64{},
 		newPatients:         map[fhir.SourcePatient]bool{},
 	}
 	if imported["Patient"] == nil && !members.isWholeServer {
@@ -127,6 +131,13 @@ func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
 	if s.group.chartsWithResources != nil && ledger.HasResources() {
 		s.group.chartsWithResources[chartID] = true
 	}
+	if s.group.isWholeServer && !isPatientKey {
+		for _, row := range ledger.ListPatientRows(key, false) {
+			if row.IsPresent {
+				s.group.lastRuns[row.Patient] = max(s.group.lastRuns[row.Patient], row.RunNumber)
+			}
+		}
+	}
 	for name, row := range ledger.Rows {
 		if !isPatientKey {
 			if row.State.Presence == order.Omitted {
@@ -138,6 +149,9 @@ func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
 		isWithheld := slices.ContainsFunc(row.Unordered, func(s merge.Statement) bool { return s.State.Presence == order.Incomplete })
 		if isWithheld || row.IsRemovedAtSource() {
 			removal := patientRemoval{chartID: chartID, isDeleted: !isWithheld && row.State.Presence == order.Deleted}
+			if !isWithheld && row.State.Presence == order.Omitted {
+				removal.omittingRun = row.RunNumber
+			}
 			s.group.removals[patient] = append(s.group.removals[patient], removal)
 		} else if row.State.Presence == order.Present {
 			s.group.present = append(s.group.present, patient)
@@ -150,8 +164,11 @@ func (g *groupMembers) isReturning(patient fhir.SourcePatient, claim memberClaim
 	_, isPresent := slices.BinarySearch(g.present, patient)
 	return claim.wasAbsent || slices.ContainsFunc(g.removals[patient], func(removal patientRemoval) bool {
 		// Other resources may still refer to a deleted patient, as after a merge.
-		isReference := removal.isDeleted && g.isWholeServer && !claim.hasPatient && !g.chartsWithOmissions[removal.chartID]
-		return !isReference && (removal.chartID == claim.chartID || !isPresent)
+		isReference := removal.isDeleted && !claim.hasPatient
+		// An export that has omitted only the Patient resource shows that the patient has not left.
+		hasStayed := removal.omittingRun != 0 && g.lastRuns[patient] >= removal.omittingRun
+		isExempt := (isReference || hasStayed) && g.isWholeServer && !g.chartsWithOmissions[removal.chartID]
+		return !isExempt && (removal.chartID == claim.chartID || !isPresent)
 	})
 }
 

@@ -83,6 +83,15 @@ func TestFilesWithoutAManifestHaveTheScopeOfTheEarlierExports(t *testing.T) {
 	}
 }
 
+func TestPatientWhoseResourcesWereNeverOmittedHasNoGap(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	patient, allergy := formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")
+	c.checkConflicts(c.newRequestImport(1, serverRequest, patient, allergy))
+	c.checkConflicts(c.newRequestImport(2, serverRequest, allergy))
+	c.checkConflicts(c.newRequestImport(3, addSince(serverRequest, 2), patient, formatAllergy("b", 0, "soy")))
+}
+
 // s4client-6
 func TestGapOfAReturnEndsWithTheLastRunThatHasThePatient(t *testing.T) {
 	t.Parallel()
