@@ -6,7 +6,7 @@ Every server offers a new list of up to 4.5 MiB, and their copies share the host
 
 ## Rule
 
-`DownloadGate.WaitForAdmission` starts a download if fewer than its limit are running, and its server has none. An exchange whose list has arrived meanwhile starts at once.
+`DownloadGate.WaitForAdmission` starts a download if fewer than its limit are running, and its site has none. An exchange whose list has arrived meanwhile starts at once.
 
 | Host | Initial limit | The limit grows by b after each | Stalled downloads |
 |---|---|---|---|

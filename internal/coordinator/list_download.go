@@ -51,7 +51,7 @@ func (c *Coordinator) describeDownload(server cluster.Server, serverVersion uint
 	)
 	peer := c.GetPeer(server)
 	return distribution.Download{
-		ServerID:      server.ID,
+		Site:          server.Site,
 		IsNeeded:      func() bool { return c.options.Store.Revocations().GetVersion() < serverVersion },
 		InitialLimit:  1,
 		Faults:        c.Map().Faults,

@@ -261,7 +261,7 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	if err != nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
-	reply, revocations, err := i.publisher.ExchangeLists(ctx, call, status.Control.RevocationVersion, offered)
+	reply, revocations, err := i.publisher.ExchangeLists(ctx, call, server.Site, status.Control.RevocationVersion, offered)
 	if reply == nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}

@@ -16,6 +16,7 @@ import (
 // listServer is the part of a server that exchanges revocation lists.
 type listServer struct {
 	list             *revocation.List
+	site             string
 	delay            time.Duration
 	transferredBytes int
 }
@@ -35,7 +36,7 @@ func (s *listServer) runExchange(f fixture, offered *revocation.List) *revocatio
 		reply := distribution.NewReply(request, f.Map(), s.list)
 		s.transferredBytes += len(request.Control.SignedRevocations) + len(reply.SignedRevocations)
 		return &wire.Reply{Control: reply}, nil
-	}, s.list.GetVersion(), offered)
+	}, s.site, s.list.GetVersion(), offered)
 	if err != nil {
 		f.Error(err)
 	}

@@ -17,8 +17,8 @@ type DownloadGate struct {
 
 // Download describes an exchange whose reply may have a large revocation list.
 type Download struct {
-	// ServerID, if set, limits that server to one download at a time.
-	ServerID string
+	// Site, if set, limits that site to one download at a time, because all servers of one site can be faulty.
+	Site string
 	// IsNeeded is false once the host has the list that the server has announced. The exchange is then small, and starts at once.
 	IsNeeded func() bool
 	// InitialLimit is the number of concurrent downloads, including this one, with which it may start at once.
@@ -58,7 +58,7 @@ func (g *DownloadGate) tryAdmit(download Download, limit int, now time.Duration)
 	}
 	activeCount := 0
 	for _, other := range g.running {
-		if other.ServerID != "" && other.ServerID == download.ServerID {
+		if other.Site != "" && other.Site == download.Site {
 			return nil
 		}
 		if other.IsProgressing == nil || other.IsProgressing() {

@@ -42,10 +42,10 @@ func (p *Publisher) findCachedList(version uint64) *revocation.List {
 // ExchangeLists sends offered, which may be nil, to a server that has announced serverVersion.
 // It returns the last reply, or nil if a call failed, and the server's durable list.
 func (p *Publisher) ExchangeLists(
-	ctx context.Context, call CallFunc, serverVersion uint64, offered *revocation.List,
+	ctx context.Context, call CallFunc, site string, serverVersion uint64, offered *revocation.List,
 ) (*wire.Reply, *revocation.List, error) {
 	if offered == nil && serverVersion > 0 {
-		release := p.waitForDownload(ctx, serverVersion)
+		release := p.waitForDownload(ctx, site, serverVersion)
 		if release == nil {
 			return nil, nil, ctx.Err()
 		}
@@ -66,12 +66,12 @@ func (p *Publisher) ExchangeLists(
 }
 
 // waitForDownload returns nil if ctx ends first.
-func (p *Publisher) waitForDownload(ctx context.Context, serverVersion uint64) (release func()) {
+func (p *Publisher) waitForDownload(ctx context.Context, site string, serverVersion uint64) (release func()) {
 	isNeeded := func() bool {
 		_, isKnown := p.listByVersion.Load(serverVersion)
 		return !isKnown
 	}
-	download := Download{IsNeeded: isNeeded, InitialLimit: 1, Faults: p.Store.Map().Faults, Timeout: p.DownloadTimeout}
+	download := Download{Site: site, IsNeeded: isNeeded, InitialLimit: 1, Faults: p.Store.Map().Faults, Timeout: p.DownloadTimeout}
 	queuedAt := time.Now()
 	getTime := func() time.Duration { return time.Since(queuedAt) }
 	return p.downloads.WaitForAdmission(download, getTime, func(duration time.Duration) bool { return clock.Sleep(ctx, duration) })

@@ -67,7 +67,7 @@ func (c *call) addRestoredRequests(base register.ReadResult, restored []requestt
 	}
 	table, _ := requesttable.DecodeOrReplace(base.Table, base.Version.Position(), c.votedTime)
 	table.AlignTimes(c.clocks)
-	if !table.RetainUnknownRequests(requesttable.AlignRequests(restored, c.clocks), c.votedTime) {
+	if !table.RetainUnknownRequests(requesttable.AlignRequests(restored, c.clocks), base.Version.ETag(), c.votedTime) {
 		return base.Table
 	}
 	return table.Encode()

@@ -313,7 +313,7 @@ func TestRequestOfABackupOutlastsAStepOfAllClocks(t *testing.T) {
 	m.wallOffset = time.Hour
 	readings := m.readClocks()
 	var restored Table
-	if !restored.RetainUnknownRequests(AlignRequests(exported.ListRequests(), readings), readings.VotedTime) {
+	if !restored.RetainUnknownRequests(AlignRequests(exported.ListRequests(), readings), wire.Version{}, readings.VotedTime) {
 		t.Error("the backup's request has expired at once")
 	}
 }

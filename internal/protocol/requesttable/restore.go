@@ -111,10 +111,15 @@ func (t *Table) AddUnknownRequests(requests []Request, etag wire.Version, now ti
 }
 
 // RetainUnknownRequests adds the unexpired requests that t lacks to t.Evicted, with the outcome Unknown.
-// It reports whether there was one.
-func (t *Table) RetainUnknownRequests(requests []Request, now time.Time) (isAdded bool) {
+// The mark of a move becomes an entry at etag, the record's current version. It reports whether t has changed.
+func (t *Table) RetainUnknownRequests(requests []Request, etag wire.Version, now time.Time) (isAdded bool) {
 	var missing []Entry
 	for _, request := range requests {
+		if request.ID == moveID && !t.HasMoved() {
+			t.AddUnknownRequests([]Request{request}, etag, now)
+			t.EvictEntries(now, MaxEntryCount)
+			isAdded = true
+		}
 		_, isEvicted := t.Evicted.FindOutcome(request.ID, now)
 		if isEvicted || isExpired(request.UnixSeconds, now) {
 			continue
@@ -124,5 +129,5 @@ func (t *Table) RetainUnknownRequests(requests []Request, now time.Time) (isAdde
 		}
 	}
 	t.Evicted.MergeEntries(missing, now)
-	return len(missing) > 0
+	return isAdded || len(missing) > 0
 }

@@ -65,7 +65,7 @@ func (c *Caller) fetchStatusAndExchange(server cluster.Server) (*wire.Reply, err
 func (c *Caller) runGatedExchange(server cluster.Server, status *wire.Reply) (*wire.Reply, error) {
 	store := c.env.Store()
 	download := distribution.Download{
-		ServerID:     server.ID,
+		Site:         server.Site,
 		IsNeeded:     func() bool { return store.Revocations().GetVersion() < status.Control.RevocationVersion },
 		InitialLimit: store.Map().Faults + 1,
 		Faults:       store.Map().Faults,
