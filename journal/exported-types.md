@@ -9,6 +9,7 @@ It also guessed a patient's age from the importing hosts' clocks. Each later tes
 
 - **Proofs.** Each run stores what its export proves, apart from the periods: types, scope, beginning and end. An export proves nothing about a type that it has not requested, or that has no file beside a `not-supported` issue. Without a manifest, a complete export proves only the types of its files and of `--type`.
   A proof counts once its run has finished, and until that is undone. Before, it counts only for the Patients that the run adds, because those follow their lists. Expired runs are merged into one chain for each type.
+- **Limits of a request.** An export with `_until` [lacks what has changed since](bugs/export-with-until-proves-an-empty-list.md), so it only connects the chain to a later export without it. A filter on `active` [proves only a search for that status](bugs/filter-on-active-omits-current-resources.md).
 - **Arrival.** The write that adds a `Patient`, or first states it as a member of a `Group`, stores the export's run, time and scope in the record's provenance. Without that, every export of Patients counts as a possible arrival.
 - **Reaching it.** An increment of the whole server has all resources of a new patient, so any later export suffices, and `meta.lastUpdated` can show that an earlier one does. A member of a `Group` needs a later complete export of that `Group`, or an increment with `--allow-gap`, and [must still have been a member then](group-membership.md). A patient from outside the regular exports needs a later complete one.
 - **The operator's word** replaces a manifest. An export without a time is as new as those imported before it. `--empty-type` holds for later patients too, until an export has the type again.

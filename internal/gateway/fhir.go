@@ -132,6 +132,9 @@ func (h *handler) renderList(
 	}
 	rendered := renderedList{version: record.Version, provesPatient: list.ProvesPatient(), needsPatient: list.NeedsPatient()}
 	rendered.marks = provenance.Decode(envelope.Plaintext{Provenance: []byte(record.provenance)})
+	if search != nil && patient.evidence != nil && search.SelectsOnlyActive() {
+		patient.evidence.IsActiveOnly = false
+	}
 	err = patient.checkList(name, exists, rendered.needsPatient, rendered.marks)
 	if search != nil && !rendered.needsPatient && list.LacksMatch(search) { // Another source may have a match.
 		rendered.needsPatient, rendered.sources = true, list.ListSources()

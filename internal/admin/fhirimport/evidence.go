@@ -44,6 +44,16 @@ type proof struct {
 	IsFinished bool
 	// IsEmptyType means that an operator has stated that the source keeps no resources of Types, for later patients too.
 	IsEmptyType bool
+	// IsActiveOnly is the fhir.Request.SelectsOnlyActive of the last export from the beginning.
+	IsActiveOnly bool
+	// Until is the end of the exports with _until, or 0. They lack each resource that has changed between that time and
+	// UntilExportedAt, so they do not extend End. An export without _until may continue from Until.
+	Until, UntilExportedAt int64
+}
+
+// awaitsContinuation reports whether p has only exports with _until.
+func (p proof) awaitsContinuation() bool {
+	return p.Until != 0 && p.End.Time == 0 && p.End.UndatedRun == 0
 }
 
 // proofEnd is the newest of some exports.
@@ -123,12 +133,17 @@ func chainProofs(proofs []proof) (chain proof, detached []proof) {
 		chain.IsEmptyType = chain.IsEmptyType && next.End.RunNumber <= chain.Complete.RunNumber
 		switch {
 		case next.ScopeHash != chain.ScopeHash:
-		case next.Since > chain.End.Time:
+			continue
+		case next.Since > max(chain.End.Time, chain.Until):
 			detached = append(detached, next)
+			continue
+		case next.awaitsContinuation(), next.Since > chain.End.Time && next.End.Time < chain.UntilExportedAt:
+			chain.Until = max(chain.Until, next.End.Time)
 		default:
 			chain.End, chain.Complete = chain.End.merge(next.End), chain.Complete.merge(next.Complete)
 			chain.Members = chain.Members.merge(next.Members)
 		}
+		chain.Until, chain.UntilExportedAt = max(chain.Until, next.Until), max(chain.UntilExportedAt, next.UntilExportedAt)
 	}
 	return chain, detached
 }

@@ -16,9 +16,10 @@ func (r *importRun) getExportEvidence(export order.Export, runNumber int64, earl
 	end := r.getProofEnd(export, runNumber, earlier)
 	for _, resourceType := range chart.ResourceTypes {
 		chain, _ := chainProofs(selectProofs(earlier, resourceType))
-		next := proof{ScopeHash: chain.ScopeHash, End: end} // Files without a manifest continue the regular exports.
+		next := proof{ScopeHash: chain.ScopeHash, IsActiveOnly: chain.IsActiveOnly, End: end} // Files without a manifest continue the regular exports.
 		if r.options.Request != nil {
 			next.ScopeHash = normalizeScope(r.options.Request.HashScope(resourceType))
+			next.IsActiveOnly = r.options.Request.SelectsOnlyActive(resourceType)
 		}
 		isProven := true
 		switch {
@@ -37,8 +38,11 @@ func (r *importRun) getExportEvidence(export order.Export, runNumber int64, earl
 		default:
 			isProven = false
 		}
-		if isProven {
-			added.addProof(resourceType, next)
+		switch {
+		case isProven:
+			added.addProof(resourceType, r.applyUntil(next, export))
+		case chain.IsEmptyType && r.plan.Types[resourceType]: // This proof extends no chain, but ends IsEmptyType.
+			added.addProof(resourceType, proof{ScopeHash: irregularScope, Since: 1, End: proofEnd{RunNumber: runNumber}})
 		}
 		if resourceType == "Patient" && r.plan.Types[resourceType] {
 			added.Arrival = provenance.Arrival{RunNumber: runNumber, ScopeHash: irregularScope}
@@ -51,6 +55,19 @@ func (r *importRun) getExportEvidence(export order.Export, runNumber int64, earl
 		}
 	}
 	return added
+}
+
+// applyUntil returns what remains of next if a resource may have changed between the request's _until and export.
+// A server that selects by meta.lastUpdated exports no version of such a resource.
+func (r *importRun) applyUntil(next proof, export order.Export) proof {
+	request := r.options.Request
+	if request == nil || request.Until.IsZero() || request.Until.UnixMicro() >= export.Time || next.IsEmptyType {
+		return next
+	}
+	return proof{
+		ScopeHash: next.ScopeHash, Since: next.Since, End: proofEnd{RunNumber: next.End.RunNumber},
+		Until: max(next.End.Time, 1), UntilExportedAt: getPlausibleDate(export),
+	}
 }
 
 // getProofEnd returns the end of an export from the beginning. Without a plausible time, that counts as being as new
@@ -129,7 +146,7 @@ func (s *sourceState) getReturnArrival(firstNumber int64) provenance.Arrival {
 	hasLaterProof := false
 	for _, part := range s.listEvidence() {
 		for _, next := range part.Proofs {
-			arrival.Time = max(arrival.Time, next.End.Time+1)
+			arrival.Time = max(arrival.Time, next.End.Time+1, next.Until+1)
 			isOfLists := next.Types != getTypeBit("Patient") && !next.IsEmptyType
 			hasLaterProof = hasLaterProof || (isOfLists && next.End.RunNumber > firstNumber)
 		}

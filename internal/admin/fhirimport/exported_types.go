@@ -20,6 +20,9 @@ type PatientEvidence struct {
 	SourcesWithoutType []string
 	// IsStated means that a source still has the patient, so that the entries which import has removed no longer exist.
 	IsStated bool
+	// IsActiveOnly means that a source's filter selects the status active, and may omit other current resources.
+	// A caller whose search matches only that status may clear it.
+	IsActiveOnly bool
 }
 
 // CheckList returns an error unless the list with key and the provenance marks is an answer, although it has no
@@ -30,6 +33,9 @@ func (e PatientEvidence) CheckList(key string, marks provenance.Provenance) erro
 		return fmt.Errorf("the imported exports do not cover this patient's %s resources; import a complete export of "+
 			"that type with the Patients, or, if the source has none, run maskstore import --source NAME --empty-type %[1]s",
 			path.Base(key))
+	case e.IsActiveOnly:
+		return fmt.Errorf("the imported exports may have only this patient's active %s resources; search for only that "+
+			"status, or import a complete export whose _typeFilter excludes the ended statuses with :not", path.Base(key))
 	case marks.HasImportedWrite() && !e.IsStated:
 		return fmt.Errorf("%s has lost its imported entries, and no source is known to still have the patient; "+
 			"import a complete export with the Patients, or review the list and store it without a condition", key)
@@ -50,7 +56,7 @@ func ReadPatientEvidence(
 	var sources []string
 	isMarked := envelope.HasIncompleteMark(patient.Provenance)
 	isStated := !isMarked
-	isProven := false
+	isProven, isActiveOnly := false, false
 	for _, entry := range bundle.Entries {
 		source := entry.GetSourceName()
 		if source == "" {
@@ -71,11 +77,13 @@ func ReadPatientEvidence(
 				return PatientEvidence{SourcesWithoutType: []string{source}}, nil
 			}
 			isStated = isStated && isKnownMember(proofs, selectProofs(parts, "Patient"), arrival)
+			chain, _ := findChain(proofs, arrival)
+			isActiveOnly = isActiveOnly || chain.IsActiveOnly
 		}
 		isProven = true
 	}
 	if isProven {
-		return PatientEvidence{IsStated: isStated}, nil
+		return PatientEvidence{IsStated: isStated, IsActiveOnly: isActiveOnly}, nil
 	}
 	return PatientEvidence{SourcesWithoutType: sources}, nil
 }
@@ -91,7 +99,7 @@ func CoversChartWithoutPatient(sources []string, resourceType string, readValue 
 		}
 		exportsPatients := slices.ContainsFunc(parts, func(part evidence) bool { return part.Arrival.RunNumber != 0 })
 		chain, isUnbroken := findChain(selectProofs(parts, resourceType), provenance.Arrival{})
-		if exportsPatients || !isUnbroken || chain.ScopeHash != serverScope {
+		if exportsPatients || !isUnbroken || chain.ScopeHash != serverScope || chain.IsActiveOnly {
 			return false, nil
 		}
 	}
@@ -181,5 +189,6 @@ func findChain(proofs []proof, arrival provenance.Arrival) (chain proof, isUnbro
 	// An unfinished complete export may already have removed the entries that it does not select.
 	newest, _ := chainProofs(proofs)
 	isNarrowed := newest.ScopeHash != chain.ScopeHash && newest.ScopeHash != serverScope
-	return chain, chain.End.RunNumber != 0 && len(detached) == 0 && !isNarrowed
+	chain.IsActiveOnly = chain.IsActiveOnly || newest.IsActiveOnly
+	return chain, chain.End.RunNumber != 0 && !chain.awaitsContinuation() && len(detached) == 0 && !isNarrowed
 }

@@ -187,6 +187,7 @@ func encodeEvidence(value evidence) ledger.Evidence {
 				Types: p.Types, ScopeHash: p.ScopeHash, Since: p.Since, IsFinished: p.IsFinished, IsEmptyType: p.IsEmptyType,
 				End: ledger.ProofEnd(p.End), Complete: ledger.ProofEnd(p.Complete), Members: ledger.ProofEnd(p.Members),
 				Confirmed: ledger.ProofEnd(p.Membership.Confirmed), LastPartial: ledger.ProofEnd(p.Membership.LastPartial),
+				IsActiveOnly: p.IsActiveOnly, Until: p.Until, UntilExportedAt: p.UntilExportedAt,
 			}
 		}),
 	}
@@ -199,7 +200,8 @@ func decodeEvidence(stored ledger.Evidence) evidence {
 			return proof{
 				Types: p.Types, ScopeHash: p.ScopeHash, Since: p.Since, IsFinished: p.IsFinished, IsEmptyType: p.IsEmptyType,
 				End: proofEnd(p.End), Complete: proofEnd(p.Complete), Members: proofEnd(p.Members),
-				Membership: membership{Confirmed: proofEnd(p.Confirmed), LastPartial: proofEnd(p.LastPartial)},
+				Membership:   membership{Confirmed: proofEnd(p.Confirmed), LastPartial: proofEnd(p.LastPartial)},
+				IsActiveOnly: p.IsActiveOnly, Until: p.Until, UntilExportedAt: p.UntilExportedAt,
 			}
 		}),
 	}

@@ -137,17 +137,19 @@ func TestGapOfAReturnedPatientOutlastsTheUndoAndRepetitionOfItsRun(t *testing.T)
 	})
 }
 
-// The allergy was edited after _until, so the export has no version of it.
+// s4client-7. The allergy was edited after _until, so the export has no version of it.
 func TestExportWithUntilProvesNoEmptyList(t *testing.T) {
-	expectServedList(t, "s4client-7", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		request := serverRequest + "&_until=2026-01-02T00:00:00Z&_since=1970-01-01T00:00:00Z"
 		c.requireImport(c.newRequestImport(3, request, formatPatient(0, "A", 1940)))
 	})
 }
 
-// The allergy has no clinicalStatus.
+// s4client-8. The allergy has no clinicalStatus.
 func TestFilterOnActiveAllergiesProvesNoEmptyList(t *testing.T) {
-	expectServedList(t, "s4client-8", func(c *testCluster) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		request := serverRequest + "&_typeFilter=AllergyIntolerance%3Fclinical-status%3Dactive"
 		c.requireImport(c.newRequestImport(1, request, formatPatient(0, "A", 1940)))
 	})
@@ -207,13 +209,12 @@ func TestMemberWhoJoinsInTheFirstExportOfPatientsHasAGap(t *testing.T) {
 	})
 }
 
+// s4client-13
 func TestSecondFilterOfATypeOnlyWidensItsProof(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "s4client-13", "expected an exported type: true", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		const filter = "&_typeFilter=AllergyIntolerance%3Fclinical-status"
-		request := serverRequest + filter + ":not%3Dinactive,resolved" + filter + "%3Dinactive"
-		c.checkConflicts(c.newRequestImport(1, request, formatPatient(0, "A", 1940)))
-		c.checkExported(true)
-	})
+	c := newMemoryCluster(t)
+	const filter = "&_typeFilter=AllergyIntolerance%3Fclinical-status"
+	request := serverRequest + filter + ":not%3Dinactive,resolved" + filter + "%3Dinactive"
+	c.checkConflicts(c.newRequestImport(1, request, formatPatient(0, "A", 1940)))
+	c.checkExported(true)
 }

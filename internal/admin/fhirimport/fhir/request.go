@@ -64,19 +64,32 @@ func (r Request) HashSelection(resourceType string) uint64 {
 	return r.hashFilters(r.selectFilters(resourceType))
 }
 
-// HashScope is HashSelection without the filters that omit only inactive resources, and with those of Patients, which
-// a server may apply to their compartments too. So equal results for Patient and another type mean that the export has
-// that type's current resources of each exported patient.
+// HashScope is HashSelection with the filters of Patients, which a server may apply to their compartments too, and
+// without those of resourceType if one of them keeps the active resources: the filters of a type are alternatives.
+// So equal results for Patient and another type mean that the export has that type's active resources of each exported patient.
 func (r Request) HashScope(resourceType string) uint64 {
 	filters := r.selectFilters(patientType)
-	for _, filter := range r.selectFilters(resourceType) {
-		_, query, _ := strings.Cut(filter, "?")
-		omitsCurrent := func(parameter string) bool { return !currentStatusPattern.MatchString(parameter) }
-		if resourceType != patientType && slices.ContainsFunc(strings.Split(query, "&"), omitsCurrent) {
-			filters = append(filters, filter)
-		}
+	if resourceType != patientType && !r.hasMatchingFilter(resourceType, activeStatusPattern, endedStatusPattern) {
+		filters = append(filters, r.selectFilters(resourceType)...)
 	}
 	return r.hashFilters(filters)
+}
+
+// SelectsOnlyActive reports whether the filters of resourceType keep the status active, but may omit other current
+// resources, such as an order on hold, a relapse, or an allergy without a clinicalStatus.
+func (r Request) SelectsOnlyActive(resourceType string) bool {
+	return r.hasMatchingFilter(resourceType, activeStatusPattern, endedStatusPattern) && !r.hasMatchingFilter(resourceType, endedStatusPattern)
+}
+
+// hasMatchingFilter reports whether each parameter of some filter of resourceType matches one of patterns.
+func (r Request) hasMatchingFilter(resourceType string, patterns ...*regexp.Regexp) bool {
+	lacksMatch := func(parameter string) bool {
+		return !slices.ContainsFunc(patterns, func(pattern *regexp.Regexp) bool { return pattern.MatchString(parameter) })
+	}
+	return slices.ContainsFunc(r.selectFilters(resourceType), func(filter string) bool {
+		_, query, _ := strings.Cut(filter, "?")
+		return !slices.ContainsFunc(strings.Split(query, "&"), lacksMatch)
+	})
 }
 
 func (r Request) selectFilters(resourceType string) []string {
@@ -90,9 +103,18 @@ func (r Request) hashFilters(filters []string) uint64 {
 // filterSeparatorPattern matches the comma between two queries of _typeFilter, but none within a query.
 var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 
-// currentStatusPattern matches a search parameter that selects the status active, or excludes only statuses that have ended.
-var currentStatusPattern = regexp.MustCompile(`^((clinical-)?status=([^=]*[,|])?active(,[^=]*)?|` +
-	`([a-z]+-)?status:not=((entered-in-error|refuted|inactive|resolved|stopped|cancelled|completed)(,|$))+)$`)
+// activeStatusPattern matches a search parameter that selects the status active, and perhaps others.
+var activeStatusPattern = regexp.MustCompile(`^(clinical-)?status=([^=]*[,|])?active(,[^=]*)?$`)
+
+// endedStatusPattern matches a search parameter that excludes only statuses that have ended.
+var endedStatusPattern = regexp.MustCompile(
+	`^([a-z]+-)?status:not=((entered-in-error|refuted|inactive|resolved|stopped|cancelled|completed)(,|$))+$`)
+
+// selectingTypes have no patient, but a server may offer an export of the patients that relate to one of their resources.
+var selectingTypes = []string{
+	"HealthcareService", "InsurancePlan", "Location", "Organization", "OrganizationAffiliation", "Practitioner",
+	"PractitionerRole", "ResearchStudy",
+}
 
 // constantFilterPattern matches no query, or one whose parameters name the kind of a resource, which rarely changes.
 var constantFilterPattern = regexp.MustCompile(`^([A-Za-z]+\?((category|class|intent|type)(:[a-z-]+)?=[^&?]*(&|$))*)?$`)
@@ -137,7 +159,7 @@ func (r *Request) parsePath(baseURL string) error {
 		case strings.EqualFold(parent, "Group"):
 			r.groupID = child
 			return nil
-		case !slices.Contains(chart.ResourceTypes, parent): // so the segment belongs to the base URL
+		case !slices.Contains(chart.ResourceTypes, parent) && !slices.Contains(selectingTypes, parent): // so the segment belongs to the base URL
 			return nil
 		}
 	}
@@ -152,6 +174,10 @@ func checkParameters(parameters url.Values) error {
 	}
 	if parameters.Has("patient") {
 		return errSelectsPatients
+	}
+	if slices.ContainsFunc(parameters["allowPartialManifests"], func(value string) bool { return !strings.EqualFold(value, "false") }) {
+		return errors.New("with allowPartialManifests, the manifest may be only the last page of the export; export without it, " +
+			"or, once the saved manifest lists the files of all pages, remove the parameter from it")
 	}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if !slices.Contains(knownParameters, name) {

@@ -20,6 +20,10 @@ type Proof struct {
 	LastPartial ProofEnd
 	IsFinished  bool
 	IsEmptyType bool
+
+	IsActiveOnly    bool
+	Until           int64
+	UntilExportedAt int64
 }
 
 // ProofEnd is the newest of some exports.
