@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -110,4 +111,33 @@ func TestTimeoutOfOneBatchDiscardsNoSummaries(t *testing.T) {
 	restarted.start()
 	s.startDefaultAgent()
 	s.requireActivation(time.Minute, restarted)
+}
+
+// addConnectionStalls holds the messages of each of servers for stallDuration once in every period,
+// as lost packets do to a connection on a full link. The servers' stalls begin at evenly spaced times.
+func (s *script) addConnectionStalls(servers []*server, stallDuration, period time.Duration) {
+	s.addRule(dropMessage, func(m message) bool {
+		offset := period * time.Duration(slices.Index(servers, m.server)) / time.Duration(len(servers))
+		remaining := stallDuration - (s.now+offset)%period
+		if remaining > 0 {
+			s.schedule(remaining, func() { s.transmit(m) })
+		}
+		return remaining > 0
+	})
+}
+
+func TestSummariesPassASlowLinkWhoseConnectionsStall(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	knownbug.ExpectFailure(t, "s4checks-1", "the catch-up has not finished", func(t *testing.T) {
+		s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 1 << 12})
+		restarted := s.servers[:10]
+		s.addConnectionStalls(restarted, 5*time.Second, 20*time.Second)
+		s.addBottleneck(1, func(message) bool { return true })
+		for _, server := range restarted {
+			server.crash(false)
+			server.start()
+		}
+		s.startDefaultAgent()
+		s.requireActivation(2*time.Minute, restarted...)
+	})
 }
