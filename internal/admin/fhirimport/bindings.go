@@ -208,7 +208,7 @@ func (s *bindingStage) loadCases(
 func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, cases []*patientCase) error {
 	var tasks []bulk.Task
 	for _, current := range cases {
-		if err := s.checkRequestPath(current.patient); err != nil {
+		if err := cmp.Or(s.checkRequestPath(current.patient), s.addDuplicateClaim(current.claim)); err != nil {
 			return err
 		}
 		if len(current.stored.Gaps)+len(current.stored.MarkedKeys) > 0 {
@@ -238,8 +238,7 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 // needsRequests reports whether the binding next may differ from the stored one, or the export needs its chart's person.
 func (s *bindingStage) needsRequests(current *patientCase, next identity.Binding) bool {
 	// A client may have stored another person since the source's last Patient, which this export need not repeat.
-	comparesPerson := len(current.claim.Persons) > 0 || (current.claim.ChartID != "" && next.Person != nil)
-	return comparesPerson || !s.isRoutine(current, next)
+	return current.claim.ChartID != "" || !s.isRoutine(current, next)
 }
 
 // isRoutine reports whether the chart has already admitted the patient with the binding next.
@@ -324,11 +323,10 @@ func (s *bindingStage) queueRequests(
 		}
 	}
 	if record.wasWritten {
-		request.Record = identity.ParsePatientRecord(record.value)
-		request.Record.IsEdited, request.IsPatientLost = record.isEdited, record.isLost
+		request.Record, request.IsPatientLost = record.parseRecord(), record.isLost
 		request.Record.AttributeReplacedEntry(s.getMemberID(request), next)
 	}
-	if s.isRoutine(current, next) && !request.Record.MayHaveClientStranger(s.source.Name, next.Person) {
+	if s.isRoutine(current, next) && !request.Record.MayHaveClientStranger(next.Person) {
 		return nil
 	}
 	return s.addRequest(request)

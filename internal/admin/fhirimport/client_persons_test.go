@@ -1,9 +1,11 @@
 package fhirimport
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/fhirimport/ledger"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
@@ -120,4 +122,116 @@ func TestEditedListNeedsOneConfirmationOfTheSourcesNewPerson(t *testing.T) {
 	c.checkConflicts(next, merge.ReasonBothChanged)
 	c.resolveAll(merge.TakeSource)
 	c.checkCodes(patientKey, "B")
+}
+
+// checkBlockedUntilConfirmed imports next, which adds the allergy egg to the allergy latex of chart 0.
+func (c *testCluster) checkBlockedUntilConfirmed(next testImport) {
+	c.t.Helper()
+	conflicts := c.checkConflicts(next, identityReason)
+	c.checkCodes(formatKey(0), "latex")
+	c.checkMark(formatKey(0), true)
+	c.requireImport(next.resolveConflicts(merge.ConfirmIdentity, conflicts...))
+	c.checkCodes(formatKey(0), "egg", "latex")
+	c.checkMark(formatKey(0), false)
+}
+
+// s4chart-2
+func TestIncrementOfADuplicateComparesTheClientsPatient(t *testing.T) {
+	t.Parallel()
+	for _, duplicate := range []int{9, 10} { // only 9 is bound
+		c := newMemoryCluster(t)
+		newImport := func(lines ...string) testImport {
+			return c.addPatientMap(c.newImport("north", lines...), "8,0,", "9,0,8", "10,0,8")
+		}
+		c.checkConflicts(newImport(formatPatient(8, "A", 1940), formatPatient(9, "A", 1940), formatAllergy("a", 9, "latex")))
+		c.putPatientOfB()
+		c.checkBlockedUntilConfirmed(newImport(formatAllergy("b", duplicate, "egg")))
+	}
+}
+
+// s4chart-2
+func TestSourceWithoutPatientsComparesTheClientsPatient(t *testing.T) {
+	t.Parallel()
+	for name, replace := range map[string]func(*testCluster){
+		"new entry":    func(c *testCluster) { c.putPatientOfB() },
+		"edited entry": func(c *testCluster) { c.editImportedPatient(`"C"`, `"B"`, "1940", "1990") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("lab", formatAllergy("a", 0, "soy")))
+			c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)).sharePatientIDs())
+			c.editImportedPatient(`"A"`, `"C"`) // a correction
+			c.checkConflicts(c.newImport("lab", formatAllergy("a", 0, "latex")))
+			replace(c)
+			c.checkBlockedUntilConfirmed(c.newImport("lab", formatAllergy("b", 0, "egg")))
+			c.checkConflicts(c.newImport("lab", formatAllergy("c", 0, "nut")))
+		})
+	}
+}
+
+func (c *testCluster) copyPatientOfChart1() {
+	other, err := c.Records.Read(c.t.Context(), formatListKey(1, patientType))
+	requireNoError(c.t, err)
+	c.Memory.EditValue(patientKey, false, func([]byte) []byte { return other.Value })
+}
+
+// s4chart-3
+func TestPatientCopiedFromAnotherChartBlocksItsSource(t *testing.T) {
+	t.Parallel()
+	for _, wasConfirmed := range []bool{false, true} {
+		c := importTwoCharts(t)
+		if wasConfirmed {
+			renaming := c.newImport("north", formatPatient(0, "B", 1940))
+			c.checkConflicts(renaming.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(renaming, identityReason)...))
+		}
+		c.copyPatientOfChart1()
+		c.checkBlockedUntilConfirmed(c.newImport("north", formatAllergy("c", 0, "egg")))
+	}
+}
+
+// s4chart-4
+func TestUndoReturnsNoEntryToAPatientEditedIntoAnotherPerson(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		edit      func(*testCluster)
+		isRefused bool
+	}{
+		"replaced":  {func(c *testCluster) { c.editImportedPatient(`"A"`, `"B"`, "1940", "1990") }, true},
+		"copied":    {(*testCluster).copyPatientOfChart1, true},
+		"corrected": {func(c *testCluster) { c.editImportedPatient(`"A"`, `"B"`) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := importTwoCharts(t)
+			removal := c.newImport("north")
+			c.addDeletions(&removal, "a")
+			c.checkConflicts(removal)
+			test.edit(c)
+			_, err := c.undoRun("north-2")
+			if !test.isRefused {
+				requireNoError(t, err)
+			} else if err == nil || !strings.Contains(err.Error(), "a client has stored another person") {
+				t.Errorf("the undo's error is %v, expected a refusal because of another person", err)
+			}
+			c.checkText(formatKey(0), "latex", !test.isRefused)
+		})
+	}
+}
+
+// s4chart-5
+func TestConfirmedPersonStaysAdmittedAfterItsRunExpires(t *testing.T) {
+	t.Parallel()
+	c := importTwoCharts(t)
+	c.editImportedPatient(`"birthDate"`, `"active":true,"birthDate"`)
+	correction := c.newImport("north", formatPatient(0, "B", 1941))
+	conflicts := c.checkConflicts(correction, identityReason)
+	c.checkConflicts(correction.resolveConflicts(merge.ConfirmIdentity, conflicts...), merge.ReasonBothChanged)
+	c.resolveAll(merge.KeepStored)
+	for number := range ledger.RunCount + 2 {
+		c.requireImport(c.newImport("north", formatAllergy(fmt.Sprint("n", number), 0, "egg")))
+	}
+	if conflicts = c.listOpenConflicts("north"); len(conflicts) > 0 {
+		t.Errorf("the source has %d open conflicts, expected 0", len(conflicts))
+	}
+	c.editImportedPatient(`"A"`, `"D"`, "1940", "1980") // The confirmation covers only A.
+	c.checkConflicts(c.newImport("north", formatAllergy("e", 0, "bee")), identityReason)
 }

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/chart"
@@ -21,6 +22,14 @@ func (s *bindingStage) addChangedList(key string) error {
 		return nil
 	}
 	return s.changedCharts.Add(plan.GetShard(chartID), chartID)
+}
+
+// addDuplicateClaim makes the command compare the original of a duplicate that the export names, which has no person.
+func (s *bindingStage) addDuplicateClaim(claim identity.Claim) error {
+	if claim.SameAs == 0 || claim.ChartID == "" {
+		return nil
+	}
+	return s.addChangedList(chart.FormatPatientKey(claim.ChartID))
 }
 
 // compareUnnamedPatients queues the requests for the changed charts' patients that decideCases has skipped.
@@ -83,7 +92,7 @@ func (s *bindingStage) visitChangedMembers(ctx context.Context, visit func(fhir.
 	return visitQueuedShards(ctx, s.options.Options, s.changedCharts, plan.ShardSet{}, visitShard)
 }
 
-// listComparisons returns a task for each of cases that is in selected, has a person, and was skipped by decideCases.
+// listComparisons returns a task for each of cases that is in selected and was skipped by decideCases.
 func (s *bindingStage) listComparisons(cases []*patientCase, selected []fhir.SourcePatient) (tasks []bulk.Task) {
 	slices.Sort(selected)
 	for _, current := range cases {
@@ -93,7 +102,7 @@ func (s *bindingStage) listComparisons(cases []*patientCase, selected []fhir.Sou
 		base := s.computeBase(current)
 		next := s.applyClaim(base, current)
 		isUnbound := slices.ContainsFunc(s.unboundIDs, func(id string) bool { return fhir.HashPatientID(id) == current.patient })
-		if next.Person != nil && !isUnbound && !s.needsRequests(current, next) {
+		if next.ClaimedChartID != "" && !isUnbound && !s.needsRequests(current, next) {
 			tasks = append(tasks, bulk.Task{Run: func(ctx context.Context) error { return s.queueRequests(ctx, current, base, false) }})
 		}
 	}
