@@ -129,12 +129,17 @@ func (s *bindingStage) updateGaps(patient fhir.SourcePatient, binding *identity.
 		cause = identity.Unrepeatable
 	}
 	for _, resourceType := range s.blocked.listSkippedTypes(patient, binding.ListCharts()) {
-		binding.Gaps = identity.AddGap(binding.Gaps, identity.Gap{
+		gap := identity.Gap{
 			Export:     s.coverage.Export,
 			Type:       resourceType,
 			IsComplete: slices.Contains(s.coverage.CompleteTypes, resourceType),
 			Cause:      cause,
 			RunNumber:  runNumber,
-		})
+		}
+		isOmitted := resourceType == "Patient" && gap.IsComplete && s.blocked.hasSkippedRemoval(patient)
+		if isOmitted && cause == identity.Skipped && s.selectsGroup(s.state.getCoverage(s.state.Runs)) {
+			gap.Cause = identity.SkippedOmission
+		}
+		binding.Gaps = identity.AddGap(binding.Gaps, gap)
 	}
 }

@@ -2,6 +2,7 @@ package fhirimport
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -127,7 +128,11 @@ func TestEditedListNeedsOneConfirmationOfTheSourcesNewPerson(t *testing.T) {
 // checkBlockedUntilConfirmed imports next, which adds the allergy egg to the allergy latex of chart 0.
 func (c *testCluster) checkBlockedUntilConfirmed(next testImport) {
 	c.t.Helper()
-	conflicts := c.checkConflicts(next, identityReason)
+	c.requireImport(next)
+	conflicts := slices.DeleteFunc(c.listOpenConflicts(next.input.Source), func(conflict merge.Conflict) bool { return conflict.Reason != identityReason })
+	if len(conflicts) != 1 {
+		c.t.Fatalf("the identity conflicts are %+v, expected 1", conflicts)
+	}
 	c.checkCodes(formatKey(0), "latex")
 	c.checkMark(formatKey(0), true)
 	c.requireImport(next.resolveConflicts(merge.ConfirmIdentity, conflicts...))
@@ -184,8 +189,15 @@ func TestPatientCopiedFromAnotherChartBlocksItsSource(t *testing.T) {
 			renaming := c.newImport("north", formatPatient(0, "B", 1940))
 			c.checkConflicts(renaming.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(renaming, identityReason)...))
 		}
+		original, err := c.Records.Read(t.Context(), patientKey)
+		requireNoError(t, err)
 		c.copyPatientOfChart1()
-		c.checkBlockedUntilConfirmed(c.newImport("north", formatAllergy("c", 0, "egg")))
+		next := c.newImport("north", formatAllergy("c", 0, "egg"))
+		c.checkConflicts(next, identityReason)
+		c.checkCodes(formatKey(0), "latex")
+
+		c.Memory.EditValue(patientKey, false, func([]byte) []byte { return original.Value })
+		c.checkBlockedUntilConfirmed(next)
 	}
 }
 
@@ -234,4 +246,41 @@ func TestConfirmedPersonStaysAdmittedAfterItsRunExpires(t *testing.T) {
 	}
 	c.editImportedPatient(`"A"`, `"D"`, "1940", "1980") // The confirmation covers only A.
 	c.checkConflicts(c.newImport("north", formatAllergy("e", 0, "bee")), identityReason)
+}
+
+// s4chart-1
+func TestBlockedFormerMemberHasNoEmptyAnswer(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []string{"confirmation", "undo", "return"} {
+		t.Run(ending, func(t *testing.T) {
+			m := &answerModel{testCluster: newMemoryCluster(t)}
+			other, renamed := formatPatient(1, "C", 1960), formatPatient(0, "B", 1940)
+			m.checkConflicts(m.newRequestImport(1, groupPatients, formatPatient(0, "A", 1940), other))
+			conflicts := m.checkConflicts(m.newRequestImport(2, groupPatients, renamed, other), identityReason)
+			m.requireImport(m.newRequestImport(3, groupAllergies, formatAllergy("b", 1, "soy")))
+			m.checkMark(patientKey, false)
+			omission := m.newRequestImport(4, groupPatients, other)
+			m.requireImport(omission)
+			m.checkMark(patientKey, true)
+			if m.readsAsEmpty(0) {
+				t.Error("the list reads as empty, although the patient may have left the Group before the export of allergies")
+			}
+			switch ending {
+			case "confirmation":
+				m.requireImport(omission.resolveConflicts(merge.ConfirmIdentity, conflicts...))
+				m.checkCodes(patientKey)
+			case "undo":
+				_, err := m.undoRun("north-4")
+				requireNoError(t, err)
+				m.checkCodes(patientKey, "A")
+			case "return":
+				m.requireImport(m.newRequestImport(5, groupPatients, renamed, other).resolveConflicts(merge.ConfirmIdentity, conflicts...))
+				m.checkCodes(patientKey, "B")
+			}
+			m.checkMark(patientKey, false)
+			if m.readsAsEmpty(0) {
+				t.Errorf("the list reads as empty after the %s", ending)
+			}
+		})
+	}
 }

@@ -115,7 +115,7 @@ func (s *bindingStage) addGroupClaim(current *patientCase, base identity.Binding
 	if s.group != nil && isClaimed {
 		s.group.claims[current.patient] = memberClaim{
 			chartID: current.claim.ChartID, hasPatient: len(current.claim.Persons) > 0,
-			wasBound: base.ChartID != "", wasAbsent: base.IsAbsent(),
+			wasBound: base.ChartID != "", wasAbsent: base.IsAbsent() || base.HasSkippedOmission(),
 		}
 	}
 }

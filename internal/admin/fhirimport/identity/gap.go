@@ -14,10 +14,11 @@ type GapCause uint8
 
 // The values of GapCause.
 const (
-	Skipped      GapCause = iota // the chart was blocked during the import of the export
-	Removed                      // the export's entries have left a chart whose binding has ended
-	Unrepeatable                 // the gap is for several exports, or for an export that predates the person
-	Joined                       // the patient has joined a Group or has returned, in an export without its history
+	Skipped         GapCause = iota // the chart was blocked during the import of the export
+	Removed                         // the export's entries have left a chart whose binding has ended
+	Unrepeatable                    // the gap is for several exports, or for an export that predates the person
+	Joined                          // the patient has joined a Group or has returned, in an export without its history
+	SkippedOmission                 // Skipped, for a Group's complete export that would have removed the Patient
 )
 
 // absenceType is the Type of a Gap that only records an export which has omitted the patient. It affects no list.
@@ -53,7 +54,9 @@ func (g Gap) isOpen() bool { return len(g.ClosingRuns) == 0 }
 
 func (g Gap) lacksResources() bool { return g.isOpen() && g.Type != absenceType }
 
-func (g Gap) isRepeatable() bool { return g.Cause == Skipped || g.Cause == Removed }
+func (g Gap) isRepeatable() bool { return g.isSkipped() || g.Cause == Removed }
+
+func (g Gap) isSkipped() bool { return g.Cause == Skipped || g.Cause == SkippedOmission }
 
 func (g Gap) isFollowedBy(export order.Export) bool {
 	return export.OrderOmission(order.SourceState{Export: g.Export}) == order.Newer
@@ -66,7 +69,14 @@ func (b Binding) IsAbsent() bool {
 
 // HasMembershipGap reports whether an open gap records a join or an omission of the patient.
 func (b Binding) HasMembershipGap() bool {
-	return b.IsAbsent() || slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.isOpen() && gap.Cause == Joined })
+	return b.IsAbsent() || b.hasOpenCause(Joined) || b.HasSkippedOmission()
+}
+
+// HasSkippedOmission reports whether only a block has kept the Patient that a Group's complete export omits.
+func (b Binding) HasSkippedOmission() bool { return b.hasOpenCause(SkippedOmission) }
+
+func (b Binding) hasOpenCause(cause GapCause) bool {
+	return slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.isOpen() && gap.Cause == cause })
 }
 
 // SetAbsent records that export, which the run with runNumber imports, omits or has the patient.
@@ -91,11 +101,13 @@ func (g Gap) IsClosedBy(coverage Coverage) bool {
 func (b Binding) HasOpenGap() bool { return slices.ContainsFunc(b.Gaps, Gap.lacksResources) }
 
 // ListIncompleteKeys returns the sorted keys of the bound chart's lists that may lack resources of an export.
-// The Patient list is not among them, because writing that record would change what the chart admits.
+// The Patient list is among them only after a SkippedOmission, because it would otherwise prove the patient's membership.
+// In other cases the record may not exist, and writing it would change what the chart admits.
 func (b Binding) ListIncompleteKeys() (keys []string) {
 	types, _ := b.SummarizeGaps()
 	for _, resourceType := range types {
-		if b.ChartID != "" && resourceType != "Patient" && resourceType != "Medication" {
+		isExempt := resourceType == "Patient" && !b.HasSkippedOmission()
+		if b.ChartID != "" && !isExempt && resourceType != "Medication" {
 			keys = append(keys, "Patient/"+b.ChartID+"/"+resourceType)
 		}
 	}
@@ -109,7 +121,7 @@ func (b Binding) SummarizeGaps() (types []string, runNumbers []int64) {
 		if gap.lacksResources() {
 			types = append(types, gap.Type)
 			runNumbers = append(runNumbers, gap.RunNumber)
-			isRepeatable = isRepeatable && gap.Cause == Skipped && gap.Export.Sequence >= b.PersonStart.Sequence
+			isRepeatable = isRepeatable && gap.isSkipped() && gap.Export.Sequence >= b.PersonStart.Sequence
 		}
 	}
 	if !isRepeatable {
@@ -129,8 +141,8 @@ func AddGap(gaps []Gap, next Gap) []Gap {
 		case gap.Type != next.Type:
 		case gap.RunNumber == next.RunNumber && gap.Export.Sequence == next.Export.Sequence:
 			gaps[index].ClosingRuns = nil
-			if next.Cause == Joined {
-				gaps[index].Cause = Joined
+			if next.Cause == Joined || next.Cause == SkippedOmission {
+				gaps[index].Cause = next.Cause
 			}
 			return gaps
 		case gap.isOpen():

@@ -25,6 +25,8 @@ type BlockedLists interface {
 	// SkipChange is called for each resource of the export that would otherwise be merged into that list.
 	// patient is the only one whom the change concerns, or 0.
 	SkipChange(key string, patient fhir.SourcePatient)
+	// SkipPatientRemoval follows SkipChange if the change would have removed the Patient resource of patient.
+	SkipPatientRemoval(patient fhir.SourcePatient)
 	// HasPatients reports whether any patient is blocked.
 	HasPatients() bool
 	// FindPatient reports whether patient is blocked, and if so, whether it is bound to the chart that it claims.
@@ -251,6 +253,9 @@ func (p *Plan) skipBlockedList(key string, group *resourceGroup, exportOrder ord
 	}
 	if exportOrder != order.Older && !group.name.IsMedication() {
 		p.history.Blocked.SkipChange(key, patient)
+		if group.name.GetType() == "Patient" && len(ownKeys) == 0 && slices.Contains(group.listedKeys, key) {
+			p.history.Blocked.SkipPatientRemoval(fhir.HashPatientID(fhir.Reference{Name: group.name}.GetID()))
+		}
 	}
 	return true
 }
