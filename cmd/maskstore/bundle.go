@@ -88,7 +88,8 @@ func newBundleInstallCommand() *cobra.Command {
 		Long: `Copy a bundle into the directory from which its host runs.
 
 It copies only the files that DIRECTORY lacks, so repeating it keeps a renewed certificate, newer
-secrets and edited files. It refuses a directory that belongs to another cluster or host.`,
+secrets and edited files. It refuses a directory that belongs to another cluster or host.
+Only a gateway's first installation copies its token file.`,
 		Example: "  maskstore bundle install north-1 /var/lib/maskstore/server",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -273,9 +273,9 @@ func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarg
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}
 	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites, revokedClients)); err != nil {
-		return err
+		return errors.Join(err, plan.RemovedSites.CheckKeptClients())
 	}
-	return waitUntilServing(a.command, serviceTimeout)
+	return errors.Join(waitUntilServing(a.command, serviceTimeout), plan.RemovedSites.CheckKeptClients())
 }
 
 // changePlan is what "cluster plan" prints.

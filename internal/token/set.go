@@ -38,7 +38,7 @@ func LoadSet(tokenFile string) (*Set, error) {
 // Reload is for reload.Poll. Valid tokens take effect even beside an invalid one, which must not block a revocation.
 func (s *Set) Reload(time.Time) (changed bool, err error) {
 	unscoped, err := readTokenFile(s.tokenFile)
-	if _, isUnreadable := errors.AsType[*fs.PathError](err); !isUnreadable || errors.Is(err, fs.ErrNotExist) {
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); !isUnreadable {
 		s.unscoped = unscoped
 	}
 	tokens, directoryErr := mergeDirectory(s.unscoped, GetDirectory(s.tokenFile))

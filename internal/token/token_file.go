@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -24,10 +25,10 @@ type line struct {
 	secretOffset int // in the file
 }
 
-// readLines skips blank lines, and lines that start with #.
+// readLines skips blank lines, and lines that start with #. A missing file has no line, because its deletion is a revocation.
 func readLines(path string) ([]line, error) {
 	content, err := os.ReadFile(path)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("token_file: %w", err)
 	}
 	text := strings.TrimPrefix(string(content), byteOrderMark)

@@ -155,6 +155,11 @@ func TestDeletedOrEmptyTokenFileHasNoValidToken(t *testing.T) {
 		requireNoError(t, removeTokens(set.tokenFile))
 		checkName(t, set, firstSecret, "")
 		checkName(t, set, secret, "pharmacy")
+		_, err = LoadSet(set.tokenFile) // s4gate-1
+		requireNoError(t, err)
+		_, err = Add(set.tokenFile, "lab", fullScope, time.Time{})
+		requireNoError(t, err)
+		requireNoError(t, Revoke(set.tokenFile, "lab"))
 		writeFile(t, set.tokenFile, firstSecret)
 		checkName(t, set, firstSecret, defaultName)
 	}

@@ -21,21 +21,24 @@ import (
 func NeedsOperator(err error) bool {
 	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) || errors.Is(err, ErrUnloggedErasure) ||
 		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords) || errors.Is(err, ErrOutdatedArchives) ||
-		errors.Is(err, ErrBackupLacksErasures)
+		errors.Is(err, ErrBackupLacksErasures) || errors.Is(err, errArchiveUpdate)
 }
+
+// errArchiveUpdate prolongs no suspension, because clients refuse an outdated archive's values of erased keys.
+var errArchiveUpdate = errors.New(`an outdated archive was not updated; start every repair agent, and run "maskstore erase repeat"`)
 
 // RepeatErasures erases what a restore or a recovery has brought back: the erased charts in import's own records, and
 // each value that is older than its tombstone. It keeps what clients have written since. It also updates every outdated archive.
 // An error that satisfies NeedsOperator, and names only suspended keys, follows all of that.
 func (e *Eraser) RepeatErasures(ctx context.Context) error {
-	kept, err := e.repeatErasures(ctx)
-	if err != nil {
+	kept, err := e.repeatErasures(ctx, true)
+	if err != nil && !errors.Is(err, errArchiveUpdate) {
 		return err
 	}
 	kept.belowTombstone = slices.DeleteFunc(kept.belowTombstone, e.isServed)
 	kept.blindWrites = slices.DeleteFunc(kept.blindWrites, e.isServed)
 	kept.unlogged = slices.DeleteFunc(kept.unlogged, e.isServed)
-	return e.checkKeptKeys(kept)
+	return errors.Join(e.checkKeptKeys(kept), err)
 }
 
 // deferSilentArchives returns a copy of e that only logs the keys that the archives have to erase, if an agent is silent
@@ -51,7 +54,8 @@ func (e *Eraser) deferSilentArchives(ctx context.Context, log erasureLog) *Erase
 	return &deferring
 }
 
-func (e *Eraser) repeatErasures(ctx context.Context) (kept keptKeys, err error) {
+// repeatErasures waits for the archives only to erase pending keys, unless updatesArchives.
+func (e *Eraser) repeatErasures(ctx context.Context, updatesArchives bool) (kept keptKeys, err error) {
 	log, unlock, err := e.lockLog(ctx)
 	defer unlock()
 	if err != nil {
@@ -75,10 +79,14 @@ func (e *Eraser) repeatErasures(ctx context.Context) (kept keptKeys, err error) 
 		return e.writeTombstones(ctx, &log, staleKeys, log.ReplacedTombstones)
 	}
 	_, err = e.destroyData(ctx, &log, log.Erasures, deleteStaleRecords, true)
-	if err = cmp.Or(err, e.markErasedPatients(ctx, log.Erasures.Select(bulk.Erasure.IsFinished))); err != nil || e.defersArchives {
+	err = cmp.Or(err, e.markErasedPatients(ctx, log.Erasures.Select(bulk.Erasure.IsFinished)))
+	if err != nil || e.defersArchives || !updatesArchives {
 		return kept, err
 	}
-	return kept, e.updateOutdatedArchives(ctx, log)
+	if err := e.updateOutdatedArchives(ctx, log); err != nil {
+		return kept, fmt.Errorf("%w: %w", errArchiveUpdate, err)
+	}
+	return kept, nil
 }
 
 // UpdateArchives applies the finished erasures to the outdated archives, and then returns the result of CheckArchives.
@@ -143,29 +151,30 @@ func (e *Eraser) replaceDamagedList(ctx context.Context, log erasureLog) error {
 
 // RepeatAfterRecovery is RepeatErasures, unless the log is empty and the cluster's list is empty or unreadable, because it may await settle.
 func (e *Eraser) RepeatAfterRecovery(ctx context.Context) error {
-	kept, err := e.repeatLoggedErasures(ctx)
-	if err != nil {
+	kept, err := e.repeatLoggedErasures(ctx, true)
+	if err != nil && !errors.Is(err, errArchiveUpdate) {
 		return err
 	}
-	return e.checkKeptKeys(kept)
+	return errors.Join(e.checkKeptKeys(kept), err)
 }
 
-// RepeatBeforeResumption is RepeatAfterRecovery for suspended partitions. The next repetition reports the kept values.
+// RepeatBeforeResumption is RepeatAfterRecovery for suspended partitions.
+// The next repetition reports the kept values, and updates the outdated archives.
 func (e *Eraser) RepeatBeforeResumption(ctx context.Context) error {
-	_, err := e.repeatLoggedErasures(records.WithSuspendedPartitions(ctx))
+	_, err := e.repeatLoggedErasures(records.WithSuspendedPartitions(ctx), false)
 	return err
 }
 
-func (e *Eraser) repeatLoggedErasures(ctx context.Context) (kept keptKeys, err error) {
+func (e *Eraser) repeatLoggedErasures(ctx context.Context, updatesArchives bool) (kept keptKeys, err error) {
 	log, err := e.loadLog()
 	if err == nil && (!log.Erasures.IsEmpty() || e.hasListedErasures(ctx)) {
-		kept, err = e.repeatErasures(ctx)
+		kept, err = e.repeatErasures(ctx, updatesArchives)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errArchiveUpdate) {
 		return kept, fmt.Errorf("the partitions are recovered, but erased values may have returned; "+
 			"settle the undecided records, start every repair agent, and run the command again: %w", err)
 	}
-	return kept, nil
+	return kept, err
 }
 
 // Status describes the erasure of one key or patient.

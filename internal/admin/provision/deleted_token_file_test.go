@@ -8,26 +8,24 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/token"
 )
 
+// s4gate-1
 func TestRepeatedInstallKeepsADeletedTokenRevoked(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4gate-1", "the revoked token is valid again", func(t *testing.T) {
-		f, installed := newFixture(t), filepath.Join(t.TempDir(), "gateway")
-		bundle, err := f.createBundle(KindGateway, "ehr", "site-1")
-		f.check(err)
-		_, err = InstallBundle(bundle, installed)
-		f.check(err)
-		tokenPath := filepath.Join(installed, GatewayTokenFileName)
-		secret := strings.TrimSpace(string(f.readFile(tokenPath)))
-		removeErr := os.Remove(tokenPath)
-		_, err = InstallBundle(bundle, installed)
-		f.check(errors.Join(removeErr, err))
-		if set, err := token.LoadSet(tokenPath); err == nil {
-			if _, err := set.Authenticate(secret, time.Now()); err == nil {
-				t.Error("the revoked token is valid again")
-			}
+	f, installed := newFixture(t), filepath.Join(t.TempDir(), "gateway")
+	bundle, err := f.createBundle(KindGateway, "ehr", "site-1")
+	f.check(err)
+	_, err = InstallBundle(bundle, installed)
+	f.check(err)
+	tokenPath := filepath.Join(installed, GatewayTokenFileName)
+	secret := strings.TrimSpace(string(f.readFile(tokenPath)))
+	removeErr := os.Remove(tokenPath)
+	_, err = InstallBundle(bundle, installed)
+	f.check(errors.Join(removeErr, err))
+	if set, err := token.LoadSet(tokenPath); err == nil {
+		if _, err := set.Authenticate(secret, time.Now()); err == nil {
+			t.Error("the revoked token is valid again")
 		}
-	})
+	}
 }

@@ -17,6 +17,7 @@ import (
 // InstallBundle copies the files of the bundle in source that destination lacks. A file that exists
 // is never replaced, because it may be newer: a renewed certificate, a rotated secret or an edited
 // configuration. It returns the names of the existing files that differ from the bundle's.
+// Only a gateway's first installation copies its token file, whose deletion is a revocation.
 //
 // Subdirectories are not copied. They hold a host's own data and state, which are valid only where they were written.
 func InstallBundle(source, destination string) (keptNames []string, err error) {
@@ -41,6 +42,10 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 			return nil, err
 		}
 		switch existing, err := os.ReadFile(path); {
+		case errors.Is(err, fs.ErrNotExist) && entry.Name() == GatewayTokenFileName:
+			if !hasGatewayCredentials(destination) { // It is written first, so that an interrupted installation can be repeated.
+				missing = slices.Insert(missing, 0, file{path, data, secretFileMode})
+			}
 		case errors.Is(err, fs.ErrNotExist):
 			missing = append(missing, file{path, data, secretFileMode}) // The transfer to this host may have lost the modes.
 		case err != nil:
@@ -64,6 +69,12 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 		}
 	}
 	return keptNames, nil
+}
+
+// hasGatewayCredentials reports whether directory has a gateway's certificate or private key.
+func hasGatewayCredentials(directory string) bool {
+	return CheckAbsent(filepath.Join(directory, string(KindGateway)+certificateExtension)) != nil ||
+		CheckAbsent(filepath.Join(directory, KindGateway.GetKeyFileName())) != nil
 }
 
 // checkSameHost returns an error if destination has another host's certificate, or a file of another kind of host.

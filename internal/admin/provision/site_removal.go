@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/issued"
@@ -46,6 +48,10 @@ type RemovedSite struct {
 	WillLoseUnknownClients bool `json:"will_lose_unknown_clients"`
 	// NeedsChoice means that the unfinished change has dropped the site, and nothing here says whether its clients stay.
 	NeedsChoice bool `json:"needs_choice,omitempty"`
+	// HasLostClients means that the site's clients should stay, but an interrupted removal has revoked them.
+	HasLostClients bool `json:"has_lost_clients,omitempty"`
+
+	lostClientIDs string // the known ones among them that have no new certificate, separated by commas
 }
 
 // SiteRemoval says what happens to each site that a membership change removes.
@@ -61,6 +67,8 @@ func (r SiteRemoval) WriteText(output io.Writer) {
 		case site.WillLoseUnknownClients:
 			fmt.Fprintf(output, "Site %q can return with its servers. Any workstations and other hosts that this directory does not know there "+
 				"are revoked afterwards. To prevent that, pass --keep-clients %[1]q. To revoke the servers too, run: maskstore cert revoke --site %[1]q\n", site.Site)
+		case site.HasLostClients:
+			fmt.Fprintf(output, "Site %q keeps its name, but an earlier command has revoked its workstations and other hosts.\n", site.Site)
 		default:
 			fmt.Fprintf(output, "Site %q is not revoked, and has %d certificates of workstations and other hosts. "+
 				"To revoke it afterwards, run: maskstore cert revoke --site %[1]q\n", site.Site, site.CertificateCount)
@@ -83,6 +91,17 @@ func (r SiteRemoval) CheckChoices() (err error) {
 	for _, site := range r.listSites(func(site RemovedSite) bool { return site.NeedsChoice }) {
 		err = errors.Join(err, fmt.Errorf("an interrupted change has removed site %q, and this directory has no decision about its clients; "+
 			"pass --keep-clients %[1]q if they stay, or run: maskstore cert revoke --site %[1]q", site))
+	}
+	return err
+}
+
+// CheckKeptClients returns an error for each site with HasLostClients.
+func (r SiteRemoval) CheckKeptClients() (err error) {
+	for _, site := range r {
+		if site.HasLostClients {
+			err = errors.Join(err, fmt.Errorf("the clients of site %q were not kept, because an earlier command has revoked them; "+
+				"issue new bundles for its workstations and other hosts, of which this directory knows %s", site.Site, cmp.Or(site.lostClientIDs, "none")))
+		}
 	}
 	return err
 }
@@ -122,6 +141,7 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 	if err != nil {
 		return nil, err
 	}
+	allCertificates := slices.Clone(certificates)
 	certificates = selectCurrent(certificates)
 	own, err := i.readOwnCertificate() // An old copy of the directory may lack it.
 	if err != nil {
@@ -145,12 +165,30 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 			return nil, err
 		}
 		removed.NeedsChoice = needsChoice
+		// A cutoff without known hosts or a saved decision is that of a finished removal, after which the site has returned.
+		if cutoff := i.store.Revocations().GetClientCutoff(site); isKept && !cutoff.IsZero() {
+			removed.lostClientIDs = strings.Join(listLostClientIDs(site, cutoff, allCertificates), ", ")
+			removed.HasLostClients = removed.lostClientIDs != "" || containsSite(savedSites, site)
+		}
 		if !isKept && containsSite(saved.PermanentSites, site) {
 			removed.WillBeRevoked, removed.WillLoseUnknownClients = true, false
 		}
 		removal = append(removal, removed)
 	}
 	return removal, nil
+}
+
+// listLostClientIDs returns the sorted IDs of the hosts at site whose certificates all are revoked, one of them by cutoff.
+func listLostClientIDs(site string, cutoff time.Time, certificates []Certificate) (ids []string) {
+	isValid := map[string]bool{}
+	for _, certificate := range certificates {
+		isValid[certificate.ID] = isValid[certificate.ID] || !certificate.IsRevoked
+		if certificate.Role != pki.RoleServer && containsSite([]string{site}, certificate.Site) && !certificate.IssuedAt().After(cutoff) {
+			ids = append(ids, certificate.ID)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return isValid[id] })
 }
 
 func listServerSites(servers []cluster.Server) (sites []string) {
