@@ -86,7 +86,10 @@ After an interruption, run the command again.`,
 		if err != nil {
 			return err
 		}
-		return a.applyChange(stoppedIDs, false, func() ([]cluster.Server, error) { return target, nil })
+		if err := a.applyChange(stoppedIDs, false, func() ([]cluster.Server, error) { return target, nil }); err != nil {
+			return err
+		}
+		return a.choiceErr
 	})
 	command.Flags().StringSliceVar(&stoppedIDs, "stopped", nil,
 		"`IDS` of servers whose hosts are permanently off: revoked ones, and the former hosts of those that moved without their data")
@@ -162,7 +165,7 @@ type administration struct {
 	*daemon.Connection
 	command       *cobra.Command
 	configuration config.Client
-	// choiceErr names the removed sites whose clients applyChange has left without a decision.
+	// choiceErr names the removed sites whose clients applyChange has left without a decision, or could not keep.
 	choiceErr error
 }
 
@@ -220,7 +223,7 @@ func (a *administration) lockChanges() (authority *pki.Authority, unlock func() 
 }
 
 // applyChange calls getTarget under the lock, with the latest map installed.
-// If it sets a.choiceErr, only an urgent change starts.
+// If a removed site needs a choice, only an urgent change starts. The caller returns a.choiceErr after a success.
 func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarget func() ([]cluster.Server, error)) error {
 	authority, unlock, err := a.lockChanges()
 	if err != nil {
@@ -252,6 +255,7 @@ func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarg
 		}
 		return a.choiceErr
 	}
+	a.choiceErr = errors.Join(a.choiceErr, plan.RemovedSites.CheckKeptClients())
 	if err := issuer.SaveSiteRemoval(plan.RemovedSites); err != nil {
 		return err
 	}
@@ -273,9 +277,9 @@ func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarg
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}
 	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites, revokedClients)); err != nil {
-		return errors.Join(err, plan.RemovedSites.CheckKeptClients())
+		return err
 	}
-	return errors.Join(waitUntilServing(a.command, serviceTimeout), plan.RemovedSites.CheckKeptClients())
+	return waitUntilServing(a.command, serviceTimeout)
 }
 
 // changePlan is what "cluster plan" prints.
