@@ -700,6 +700,29 @@ A model-run reader that wrote none of them read 0dcabbb2, 23fe6b90 and 5d1592b3,
 | `TestMembershipChangeLetsNoClockExpireARequest` | Its former form is wrong today. It required an expiry that only runs of another epoch could prove, and the new case shows that those can expire a request early. |
 | The tests of s3ops-5 and s3ops-6 | The verdicts above are right. Each strict assertion remains as an expected failure, apart from the release of the lock in s3ops-6, which a suspended restore cannot reach. |
 
+## Changes since 451e203b
+
+A further model-run reader, which wrote none of these changes, read every changed or deleted test and helper, also those that were added in this range. No scenario, checker or file of `.ci/` changed.
+A verdict rests on reading unless it names a run. Nobody has read this reader's own restorations.
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| `TestSlowUploadsLeaveRoomForAFastOneWithoutASpool` | It is an ordinary test, and the fast upload has another client ID than the slow ones. | **Weaker, and left.** The bug is about other clients, and the README names what remains. The former case still fails, and had no test. It is now the expected failure `TestSlowUploadsLeaveRoomForAFastOneWithTheirClientID`. |
+| `checkWriteAfterPause` (s4core-1, s4core-2) | It sets the fix's new input, `EarlyMembers`. | Accepted for those two: the early members have answered before the five writes, and `TestMembersThatHaveNotCommittedTheBaseAreEarly` requires that input from a Prepare. **Weaker for `TestReadingsFromBeforeAMeasuredPauseExpireNoRequest`**, which had passed without it. **Restored:** it runs both ways. |
+| `TestReferenceToABlockedPatientNamesNoChart` | It has more assertions, but its allergy has gained a `versionId`. | **Slightly narrower. Restored** as `TestUnversionedReferenceToABlockedPatientNamesNoChart`. |
+| `TestRestoreIntoANewClusterFinishesWithoutAnArchive` | The target is suspended. It requires one error, no erased data and a failing status, for two backups. | Accepted, and stricter for its bug. Its former form failed in one run: a target that is not suspended [still needs every agent](bugs/stopped-agent-keeps-a-new-cluster-suspended.md), but has no suspension to prolong. |
+| `TestSelectiveForeignRestoreKeepsTheSuspension` | The first restore and the dry run give `unknown-history`. | Accepted. That is the fix of s4ops-1. It requires the suspension twice, and the former message the second time. Only `TestAdviceAfterAForeignRestoreKeepsTheSurvivingWrites` now has the dry run's reason `restored`. |
+| `TestOtherFilesDoNotBlockARevocation` | A directory replaces the deleted file. | Accepted. Its former expectation was the bug, and a new test requires the opposite. |
+| `TestExportOfATypeIsAnAnswerOnlyForThePatientsThatItSelects` | One row expects no proof. | Accepted. That row was s3client-12. `TestMemberThatALaterExportHasConfirmedKeepsItsEmptyAnswer` requires the proof after a further export. |
+| The answer model | Former members are no longer exempt. The two new statements have their own flags, and the server's history differs from `AllowsGap` on every fifth day. | Stricter. The seeds and draws are the same, though those days' exports are not. |
+| Four tests of filters and Groups, and the cases "return" and "no link" of the marks | They pass `HasConstantFilter` or `HasMemberHistory`. | Accepted, with the same assertions or more. Other tests require the refusal or the gap without those flags. |
+| `TestFlagOfAFilteredIncrementAcceptsNoSkippedExport`, `TestManifestWithoutARequestProvesNoHistoryOfANewPatient` | Each requires a refusal. | Stricter |
+| `TestAppendedNoteMergesWithTheSourcesNewLabels` | It has six cases, whose second export has more labels. | Stricter. Its former case passed in one run too. |
+| `TestHistoryListsTheCurrentVersionAboveALostOne`, `TestStalledSiteLeavesTimeForAnotherDownloadOfTheList` | They supply the fixes' new inputs: the generation, and the servers' sites. | As strict. The first now compares the whole order. |
+| The other expected failures | They are ordinary tests, or cover what remains. | As strict or stricter, with the same limits. None has kept its check under a new condition. |
+| `TestCopyOfAConditionalWriteGetsNoConflictAfterAMove`, `TestRemovedSiteLosesAccess`, `TestSiteRevocationNamesAnotherAdminHostWithoutASite` | A further case or assertion | Stricter |
+| The previous reader's `TestPatientMergeIsKilledAtEveryWrite`, `TestRunningArchiveStoresEveryValueInRealTime` and `TestImportChangesNoEntryOfABlockedChart` | They restore earlier checks. | Confirmed. The helpers that they share have the former bodies. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:

@@ -63,7 +63,8 @@ At c8ba65f8, 148 of 163 scripts passed unchanged. regressions-2 and user-16 now 
 
 At 451e203b, new copies of all 15 scripts pass, each with only that step changed. All but core-6 also pass their controls, and still show their bugs at cde44df9. Those two runs of core-6, of 20 minutes each, were not made.
 In the copies of fhir-15 and fhir-16, a patch of the record stores the refused reference. That of user-4 confirms the wrong identity. A first run of core-6 failed its set-up, because its load did not fill the record on busy cores.
-Nine of the copies passed again at a48fbbc0: those of fhir, reports and user, restore-2 and restore-4. No second reader has checked the copies.
+Nine of the copies passed again at a48fbbc0: those of fhir, reports and user, restore-2 and restore-4.
+A model-run second reader found that each copy changes only a step that a fix has rightly changed, and still reaches its trigger, which for restore-2 and restore-4 is now refused; the patch of fhir-15 and fhir-16 also shows both bugs at cde44df9.
 
 The script of repair-5 and its control pass at 451e203b. It reads only the records that nobody was writing, so it does not show [what remains](bugs/restart-on-full-disks-stops-reads.md).
 

@@ -41,6 +41,18 @@ func TestReferenceToABlockedPatientNamesNoChart(t *testing.T) {
 }
 
 // s3client-20
+func TestUnversionedReferenceToABlockedPatientNamesNoChart(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatPatient(1, "B", 1950)))
+	allergy := `{"asserter":{"reference":"Patient/8"},` + formatAllergy("a", 7, "latex")[1:]
+	export := c.newImport("south", formatPatient(7, "A", 1940), formatPatient(8, "C", 1960), allergy)
+	c.checkConflicts(c.addPatientMap(export, "7,0", "8,1"), identityReason)
+	c.checkCodes(formatKey(0), "latex")
+	c.checkText(formatKey(0), `"Patient/1"`, false)
+}
+
+// s3client-20
 func TestReferenceToABoundPatientKeepsTheChartThatAnotherClaims(t *testing.T) {
 	t.Parallel()
 	c := newMemoryCluster(t)

@@ -36,7 +36,8 @@ func (m *clockModel) storeRequest(t *testing.T, id uint64, readings ClockReading
 }
 
 // checkWriteAfterPause stores five requests, then one whose Prepare has early readings and has measured roundDuration, and then another.
-func (m *clockModel) checkWriteAfterPause(t *testing.T, early ClockReadings, roundDuration time.Duration) {
+// With reportsEarlyMembers, that Prepare sets EarlyMembers.
+func (m *clockModel) checkWriteAfterPause(t *testing.T, early ClockReadings, roundDuration time.Duration, reportsEarlyMembers bool) {
 	addedAt := m.now
 	for id := range uint64(MinEntryCount + 1) {
 		m.storeRequest(t, id+1, m.readCorrectClocks())
@@ -46,7 +47,9 @@ func (m *clockModel) checkWriteAfterPause(t *testing.T, early ClockReadings, rou
 	mixed.RoundDuration = roundDuration
 	for member := range earlyMemberCount {
 		mixed.Members[member] = early.Members[member]
-		mixed.EarlyMembers.Add(member)
+		if reportsEarlyMembers {
+			mixed.EarlyMembers.Add(member)
+		}
 	}
 	m.storeRequest(t, 100, mixed)
 	table := m.storeRequest(t, 101, m.readCorrectClocks())
@@ -62,21 +65,23 @@ func TestReadingsFromBeforeARestartExpireNoRequest(t *testing.T) {
 		m.restartMember(member)
 	}
 	m.now += 3 * time.Second
-	m.checkWriteAfterPause(t, early, 15*time.Second)
+	m.checkWriteAfterPause(t, early, 15*time.Second, true)
 }
 
 func TestReadingsFromBeforeASuspensionExpireNoRequest(t *testing.T) {
 	m := newClockModel(1)
 	early := m.readCorrectClocks()
 	m.now += Retention + time.Minute
-	m.checkWriteAfterPause(t, early, time.Second) // The writer's monotonic clock has stood still.
+	m.checkWriteAfterPause(t, early, time.Second, true) // The writer's monotonic clock has stood still.
 }
 
 func TestReadingsFromBeforeAMeasuredPauseExpireNoRequest(t *testing.T) {
-	m := newClockModel(1)
-	early := m.readCorrectClocks()
-	m.now += 10 * time.Minute
-	m.checkWriteAfterPause(t, early, 11*time.Minute)
+	for _, reportsEarlyMembers := range []bool{false, true} {
+		m := newClockModel(1)
+		early := m.readCorrectClocks()
+		m.now += 10 * time.Minute
+		m.checkWriteAfterPause(t, early, 11*time.Minute, reportsEarlyMembers)
+	}
 }
 
 // Each Prepare may be interrupted by a suspension, during which members restart and another writer adds requests.

@@ -11,8 +11,8 @@ import (
 
 var otherClientCredentials = must(authority.NewCredentials(pki.Identity{ID: "client-2", Role: pki.RoleClient}))
 
-// s3spool-2: a nearly full disk still accepts values, but leaves the spool no space. Each slow client withholds the last byte of its Store.
-func TestSlowUploadsLeaveRoomForAFastOneWithoutASpool(t *testing.T) {
+// checkFastUploadBesideSlowOnes sends a Store with credentials, after slow clients have each withheld the last byte of theirs.
+func checkFastUploadBesideSlowOnes(t *testing.T, credentials *pki.Credentials) {
 	f := newSpoolFixture(t, 0)
 	store := &wire.Request{Kind: wire.KindStore, ID: 1, Value: f.value}
 	frame := wire.AppendRequest(nil, store)
@@ -21,11 +21,22 @@ func TestSlowUploadsLeaveRoomForAFastOneWithoutASpool(t *testing.T) {
 			break
 		}
 	}
-	conn := f.pipes.dialTLSAs(t, otherClientCredentials)
+	conn := f.pipes.dialTLSAs(t, credentials)
 	if _, err := conn.Write(frame); err != nil {
 		t.Fatalf("the fast upload failed: %v", err)
 	}
 	f.requireReplies(t, conn, store)
+}
+
+// s3spool-2: a nearly full disk still accepts values, but leaves the spool no space.
+func TestSlowUploadsLeaveRoomForAFastOneWithoutASpool(t *testing.T) {
+	checkFastUploadBesideSlowOnes(t, otherClientCredentials)
+}
+
+func TestSlowUploadsLeaveRoomForAFastOneWithTheirClientID(t *testing.T) {
+	knownbug.ExpectFailure(t, "s3spool-2", "the fast upload failed", func(t *testing.T) {
+		checkFastUploadBesideSlowOnes(t, clientCredentials)
+	})
 }
 
 // s3spool-2: further slow uploads begin while the fast one runs.
