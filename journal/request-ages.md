@@ -28,14 +28,13 @@ The fault model allows any wall clock, but [the median of the servers' clocks](b
 ## Readings from different times
 
 The first design bounded a reading's age by the duration of its Prepare. That was wrong, because [the writer's clock can stand still](bugs/early-clock-readings-expire-request-ids.md).
-An early reading in a stamp proves the suspension a second time. A late one shows that the stamp is recent, while an early one can later age the entries that were added meanwhile. So a stamp takes the first of these sets that has 2b+1 members:
+An early reading in a stamp proves the suspension a second time. So a member's new reading is at least its old one plus the time by which the ages have grown. A reading that is too high only delays an expiry.
 
-1. Those whose wall clocks agree with the (b+1)th highest. A member of the old stamp must also have run for the time by which the ages have grown. Any other must have committed the table, or the wall clock must have reached its newest request.
-2. Those of the old stamp that have run for just that time. This serves groups whose wall clocks differ.
-3. If the ages have not grown, those that have committed the table. This stamp is provisional, so the next writer replaces it.
-
-The tolerance is 2 s, plus the measured duration of the Prepare up to 10 s. So a suspension of under 2 s inside a Prepare can still shorten the retention by that much, of which `expiryMargin` covers only a few (short-suspensions).
-A member that is not in the old stamp is also misjudged if its wall clock is ahead by just the length of the suspension.
+| Option | Why not |
+|---|---|
+| Omit the readings that do not look simultaneous. | It was built, and [left tables without a stamp](bugs/writes-drop-the-stamp.md). |
+| Raise the readings of members outside the old stamp too. | After a restart they would prove nothing for a whole interval between two writes, so FHIR tags would outlast their 15 minutes. |
+| Raise them by the lag of their wall clocks. | The same would happen whenever the clocks differ. |
 
 ## What remains
 

@@ -35,8 +35,6 @@ const (
 	offsetField    = 0xfe
 	lastEntryField = 0xff
 	fieldValueMask = 1<<wire.UptimeBits - 1
-	// provisionalBit is in the field of the offset.
-	provisionalBit = 1 << 32
 )
 
 // Stamp has the members' uptimes at one of the table's times. The zero Stamp has none.
@@ -52,9 +50,6 @@ type Stamp struct {
 	lastEntryTag uint64
 	// cutoffSeconds, unless 0, is the time up to which tags and wildcards have expired (cutoff.go).
 	cutoffSeconds uint32
-	// isProvisional means that the readings may be from different times. Some could then show that the stamp is recent,
-	// and others later prove a long time for the entries that were added meanwhile. So the next writer replaces it.
-	isProvisional bool
 }
 
 // computeEntryTag never returns id, which release 0.6.0 would then find among the evicted requests.
@@ -120,11 +115,8 @@ func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
 		shift = readings.computeUnstampedShift(t.computeMinAge(now))
 	}
 	// No stamp will undo this shift. Members of release 0.6.0 report no uptimes, so a request ages as far as two wall clocks agree.
-	var next Stamp
-	if !isRecent {
-		if next = t.newNextStamp(tableTime, readings, elapsed); len(next.readings) == 0 {
-			shift = max(shift, readings.computeLead(), offset)
-		}
+	if !isRecent && len(newStamp(now, readings).readings) == 0 {
+		shift = max(shift, readings.computeLead(), offset)
 	}
 	cutoffSeconds := t.prepareCutoff(readings, shift)
 	t.shiftTimes(shift, max(shift, readings.computeLead()), now)
@@ -132,7 +124,7 @@ func (t *Table) AlignTimes(readings ClockReadings) (needsStoring bool) {
 	if isRecent {
 		t.Stamp.unixSeconds += uint32(shift / time.Second)
 	} else {
-		t.Stamp = next
+		t.Stamp = t.Stamp.newNextStamp(tableTime, readings, elapsed)
 	}
 	t.Stamp.cutoffSeconds = cutoffSeconds
 	if len(t.Stamp.readings) == 0 {
@@ -265,13 +257,13 @@ func shiftTime(unixSeconds *uint32, shift time.Duration, now time.Time) {
 	*unixSeconds += uint32(min(shift, max(computeAge(*unixSeconds, now), 0)) / time.Second)
 }
 
-// newStamp returns the zero Stamp if too few of the selected members report their uptimes.
-func newStamp(tableTime time.Time, readings ClockReadings, isSelected func(member int) bool) Stamp {
+// newStamp returns the zero Stamp if too few members report their uptimes.
+func newStamp(tableTime time.Time, readings ClockReadings) Stamp {
 	stamp := Stamp{unixSeconds: uint32(tableTime.Unix()), epoch: readings.Epoch & fieldValueMask}
 	// A member may have answered at the start of the round, and unixSeconds lacks the fraction. Uptimes are rounded down.
 	correction := readings.RoundDuration - time.Duration(tableTime.Nanosecond()) + 2*time.Millisecond
 	for member, clocks := range readings.Members {
-		if uptime := clocks.Uptime; uptime.RunID() != 0 && isSelected(member) {
+		if uptime := clocks.Uptime; uptime.RunID() != 0 {
 			stamp.readings = append(stamp.readings, stampReading{member, wire.NewUptime(uptime.RunID(), uptime.Duration()+correction)})
 		}
 	}
@@ -310,7 +302,7 @@ func (s *Stamp) measureElapsedTime(readings ClockReadings) (elapsed time.Duratio
 	}
 	slices.Sort(votes)
 	elapsed = votes[len(votes)-max(readings.VouchCount, 1)]
-	return elapsed, recentCount >= readings.VouchCount && elapsed <= stampInterval && !s.isProvisional, true
+	return elapsed, recentCount >= readings.VouchCount && elapsed <= stampInterval, true
 }
 
 // listEncodedGroups returns t.Evicted, followed by the stamp if t needs it.
@@ -327,11 +319,7 @@ func (t *Table) listEncodedGroups() EvictedRequests {
 		group.ids = binary.BigEndian.AppendUint64(group.ids, cutoffField<<wire.UptimeBits|uint64(t.Stamp.cutoffSeconds))
 	}
 	group.ids = binary.BigEndian.AppendUint64(group.ids, epochField<<wire.UptimeBits|t.Stamp.epoch)
-	offset := offsetField<<wire.UptimeBits | uint64(t.Stamp.offsetSeconds)
-	if t.Stamp.isProvisional {
-		offset |= provisionalBit
-	}
-	group.ids = binary.BigEndian.AppendUint64(group.ids, offset)
+	group.ids = binary.BigEndian.AppendUint64(group.ids, offsetField<<wire.UptimeBits|uint64(t.Stamp.offsetSeconds))
 	group.ids = binary.BigEndian.AppendUint64(group.ids, cmp.Or(t.Stamp.lastEntryTag, t.computeLastEntryTag()))
 	return append(slices.Clip(t.Evicted), group)
 }
@@ -347,7 +335,6 @@ func decodeStamp(group requestGroup) Stamp {
 		return Stamp{}
 	}
 	stamp := Stamp{unixSeconds: group.unixSeconds, epoch: epoch & fieldValueMask, offsetSeconds: uint32(offset), lastEntryTag: lastEntryTag}
-	stamp.isProvisional = offset&provisionalBit != 0
 	if cutoff := group.getID(readingCount - 1); cutoff>>wire.UptimeBits == cutoffField && readingCount > 1 {
 		stamp.cutoffSeconds = uint32(cutoff)
 		readingCount--

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -44,53 +43,45 @@ func (m *clockModel) checkAllTagsExpire(t *testing.T) {
 }
 
 func TestTagsExpireAlthoughThreeWallClocksAreAhead(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4stamp-1", "has a tag after 6 hours", func(t *testing.T) {
-		m := newClockModel(1)
-		m.storeRequestsWithOtherQuorums(t, [10]time.Duration{7: 5 * time.Second, 5 * time.Second, 5 * time.Second}, 0)
-		m.checkAllTagsExpire(t)
-	})
+	m := newClockModel(1)
+	m.storeRequestsWithOtherQuorums(t, [10]time.Duration{7: 5 * time.Second, 5 * time.Second, 5 * time.Second}, 0)
+	m.checkAllTagsExpire(t)
 }
 
 func TestTagsExpireAfterAWriterHasPausedBetweenTwoReplies(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4stamp-4", "has a tag after 6 hours", func(t *testing.T) {
-		const pause = 4 * time.Second
-		m := newClockModel(1)
-		early := m.readCorrectClocks()
-		m.now += pause
-		mixed := m.readOffsetClocks([10]time.Duration{}, 0, [2]int{8, 9})
-		mixed.RoundDuration = pause
-		copy(mixed.Members, early.Members[:earlyMemberCount])
-		m.storeRequest(t, 1, mixed)
-		m.now += time.Minute
-		m.storeRequest(t, 2, m.readOffsetClocks([10]time.Duration{}, 0, [2]int{8, 9}))
-		m.checkAllTagsExpire(t)
-	})
+	const pause = 4 * time.Second
+	m := newClockModel(1)
+	early := m.readCorrectClocks()
+	m.now += pause
+	mixed := m.readOffsetClocks([10]time.Duration{}, 0, [2]int{8, 9})
+	mixed.RoundDuration = pause
+	copy(mixed.Members, early.Members[:earlyMemberCount])
+	m.storeRequest(t, 1, mixed)
+	m.now += time.Minute
+	m.storeRequest(t, 2, m.readOffsetClocks([10]time.Duration{}, 0, [2]int{8, 9}))
+	m.checkAllTagsExpire(t)
 }
 
 func TestEncodedTimesHaveTheOffsetAlthoughOnlySevenMembersAreSlow(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4stamp-2", "has expired by a correct clock", func(t *testing.T) {
-		const lag = -Retention - time.Minute
-		m := newClockModel(1)
-		table := m.storeRequestsWithOtherQuorums(t, [10]time.Duration{lag, lag, lag, lag, lag, lag, lag}, lag)
-		encoded := table.addOffset()
-		if entry, _ := encoded.FindEntry(3); isExpired(entry.UnixSeconds, m.readCorrectClocks().OwnTime) {
-			t.Errorf("the encoded time of a new request has expired by a correct clock, expected it to last for %v", Retention)
-		}
-	})
+	const lag = -Retention - time.Minute
+	m := newClockModel(1)
+	table := m.storeRequestsWithOtherQuorums(t, [10]time.Duration{lag, lag, lag, lag, lag, lag, lag}, lag)
+	encoded := table.addOffset()
+	if entry, _ := encoded.FindEntry(3); isExpired(entry.UnixSeconds, m.readCorrectClocks().OwnTime) {
+		t.Errorf("the encoded time of a new request has expired by a correct clock, expected it to last for %v", Retention)
+	}
 }
 
 func TestRequestKeepsItsAgeAlthoughTheVotedTimeAlternates(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4stamp-3", "has the age", func(t *testing.T) {
-		const lag = -10 * time.Minute
-		m, offsets := newClockModel(1), [10]time.Duration{lag, lag, lag, lag, lag}
-		m.storeRequest(t, 1, m.readOffsetClocks(offsets, 0, [2]int{0, 1}))
-		m.now += time.Minute
-		m.storeRequest(t, 2, m.readOffsetClocks(offsets, lag, [2]int{8, 9}))
-		readings := m.readOffsetClocks(offsets, 0, [2]int{0, 1})
-		table := m.storeRequest(t, 3, readings)
-		entry, _ := table.FindEntry(2)
-		if age := computeAge(entry.UnixSeconds, readings.VotedTime); age > expiryMargin {
-			t.Errorf("a new request has the age %v, expected at most %v", age, expiryMargin)
-		}
-	})
+	const lag = -10 * time.Minute
+	m, offsets := newClockModel(1), [10]time.Duration{lag, lag, lag, lag, lag}
+	m.storeRequest(t, 1, m.readOffsetClocks(offsets, 0, [2]int{0, 1}))
+	m.now += time.Minute
+	m.storeRequest(t, 2, m.readOffsetClocks(offsets, lag, [2]int{8, 9}))
+	readings := m.readOffsetClocks(offsets, 0, [2]int{0, 1})
+	table := m.storeRequest(t, 3, readings)
+	entry, _ := table.FindEntry(2)
+	if age := computeAge(entry.UnixSeconds, readings.VotedTime); age > expiryMargin {
+		t.Errorf("a new request has the age %v, expected at most %v", age, expiryMargin)
+	}
 }

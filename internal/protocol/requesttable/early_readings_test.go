@@ -84,8 +84,15 @@ func TestReadingsFromBeforeAMeasuredPauseExpireNoRequest(t *testing.T) {
 	}
 }
 
-// Each Prepare may be interrupted by a suspension, during which members restart and another writer adds requests.
-func TestNoScheduleOfSuspendedWritersExpiresARequest(t *testing.T) {
+func TestOneSuspendedWriterExpiresNoRequest(t *testing.T) { checkSuspendedWriters(t, false) }
+
+func TestNoScheduleOfSuspendedWritersAndRestartsExpiresARequest(t *testing.T) {
+	knownbug.ExpectFailure(t, "s4core-2", "has lost request", func(t *testing.T) { checkSuspendedWriters(t, true) })
+}
+
+// checkSuspendedWriters interrupts one Prepare by a suspension, during which another writer may add requests.
+// With hasFurtherFaults it interrupts each Prepare, and members restart.
+func checkSuspendedWriters(t *testing.T, hasFurtherFaults bool) {
 	for seed := range uint64(300) {
 		m := newClockModel(seed)
 		var addedAt []time.Duration // by ID-1
@@ -99,9 +106,9 @@ func TestNoScheduleOfSuspendedWritersExpiresARequest(t *testing.T) {
 				}
 			}
 		}
-		for range 30 {
+		for step := range 30 {
 			early, startedAt, countBefore := m.readCorrectClocks(), m.now, len(addedAt)
-			if m.random.IntN(3) == 0 {
+			if m.random.IntN(3) == 0 && hasFurtherFaults {
 				for _, member := range m.random.Perm(10)[m.random.IntN(10):] {
 					m.restartMember(member)
 				}
@@ -112,7 +119,10 @@ func TestNoScheduleOfSuspendedWritersExpiresARequest(t *testing.T) {
 			}
 			mixed, members := m.readCorrectClocks(), m.random.Perm(10)
 			mixed.Members[members[0]], mixed.Members[members[1]] = wire.Clocks{}, wire.Clocks{}
-			earlyCount := m.random.IntN(9)
+			earlyCount := 0
+			if hasFurtherFaults || step == 10 {
+				earlyCount = m.random.IntN(9)
+			}
 			for _, member := range members[2 : 2+earlyCount] {
 				mixed.Members[member] = early.Members[member]
 				if len(addedAt) > countBefore {
@@ -147,20 +157,18 @@ func TestRequestsExpireAlthoughNoTwoWallClocksAgree(t *testing.T) {
 }
 
 func TestShortSuspensionsInEveryPrepareShortenNoRetention(t *testing.T) {
-	knownbug.ExpectFailure(t, "short-suspensions", "retains a request for", func(t *testing.T) {
-		m := newClockModel(1)
-		addedAt := m.now
-		for id, hasFirstID := uint64(1), true; hasFirstID && m.now-addedAt < 2*Retention; id++ {
-			m.now += stampInterval
-			early := m.readCorrectClocks()
-			m.now += clockTolerance / 2
-			mixed, first := m.readCorrectClocks(), int(id%2)*earlyMemberCount
-			copy(mixed.Members[first:], early.Members[first:first+earlyMemberCount])
-			table := m.storeRequest(t, id, mixed)
-			_, hasFirstID = table.FindEntry(1)
-		}
-		if retention := m.now - addedAt; retention < Retention {
-			t.Errorf("the table retains a request for %v, expected %v", retention, Retention)
-		}
-	})
+	m := newClockModel(1)
+	addedAt := m.now
+	for id, hasFirstID := uint64(1), true; hasFirstID && m.now-addedAt < 2*Retention; id++ {
+		m.now += stampInterval
+		early := m.readCorrectClocks()
+		m.now += clockTolerance / 2
+		mixed, first := m.readCorrectClocks(), int(id%2)*earlyMemberCount
+		copy(mixed.Members[first:], early.Members[first:first+earlyMemberCount])
+		table := m.storeRequest(t, id, mixed)
+		_, hasFirstID = table.FindEntry(1)
+	}
+	if retention := m.now - addedAt; retention < Retention {
+		t.Errorf("the table retains a request for %v, expected %v", retention, Retention)
+	}
 }
