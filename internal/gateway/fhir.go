@@ -90,9 +90,9 @@ func isResourceAbsent(name fhirapi.ListName, failure *problem) bool {
 	return (outcome == problemNotFound.Code || outcome == problemNotInChart.Code) && name != name.PatientList()
 }
 
-// selectPatientFailure keeps absence, which may be nil, if the patient is unknown too.
+// selectPatientFailure keeps absence, which may be nil, if the patient is unknown too and absence is a 404.
 func selectPatientFailure(absence, patientFailure *problem) *problem {
-	if getOutcome(patientFailure) == problemUnknownPatient.Code {
+	if getOutcome(patientFailure) == problemUnknownPatient.Code && getOutcome(absence) != problemNotInChart.Code {
 		return cmp.Or(absence, patientFailure)
 	}
 	return cmp.Or(patientFailure, absence)

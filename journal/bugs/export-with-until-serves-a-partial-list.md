@@ -5,3 +5,4 @@
 - **Cause:** `applyUntil` limits only the proofs, which the FHIR API reads only for an empty result. No list is marked.
 - **Rule that would fix it:** A patient who arrives in an export with `_until` has a gap until an export without it continues that one.
 - **Test:** `TestKnownBugExportWithUntilServesAPartialList`, which is expected to fail.
+- **Attempts:** None was built, for lack of time. Refusing such exports would stop every source that uses `_until`, and requiring `--allow-gap` would hide its skipped exports. The rule needs a new cause of gaps in the stored bindings.
