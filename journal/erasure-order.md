@@ -10,7 +10,7 @@ That was wrong wherever two histories meet: in two clusters during a move, and o
 | Until a suspension ends, survivors are compared with the tombstone from before it, and its repetition counts as no newer. | `getOriginalTombstone`, `writeTombstone` | [s3ops-8](bugs/returned-disk-serves-an-erased-value.md) |
 | A higher version alone does not prove that a blind write has followed a tombstone. | `findStaleKeys` | [s3ops-5](bugs/settle-returns-an-erased-failed-write.md) |
 | A log that has missed an erasure or a restore deletes nothing for it, and names the keys. | `findUnloggedValues`, `mayBeFromLaterBackup` | [s4ops-2](bugs/old-log-lets-an-erased-value-return.md), [s4ops-5](bugs/recover-deletes-what-another-directory-has-restored.md) |
-| A copy that replaces a returned value becomes the archives' bound. | `replacesChoice` | [s4ops-7](bugs/history-serves-an-erased-choice.md) |
+| A version alone justifies no destruction. Restore only names a key whose copy may have replaced a returned value. Making that copy the archives' bound was wrong. | `replacesChoice` | [s4ops-7](bugs/history-serves-an-erased-choice.md), [s4erase-1](bugs/restore-destroys-the-history-of-new-data.md) |
 | No suspension waits for a write that cannot fit. The same rule for archives [was wrong](bugs/archives-serve-returned-erased-values.md). | `shareErasures` | [s3ops-2](bugs/full-erasure-list-blocks-restore.md) |
 | A suspension ends without an archive only if clients then refuse that archive's values. That holds in a new cluster, whose first finished erasure changes the digest. | `deferSilentArchives` | [recover-archives](bugs/recover-leaves-an-erased-value-in-a-stopped-archive.md), [s3move-4](bugs/stopped-agent-keeps-a-new-cluster-suspended.md) |
 

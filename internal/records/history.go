@@ -104,16 +104,18 @@ type HistoryEntry struct {
 // ReadHistory returns the History together with ErrIncomplete if that has a gap, or lacks a version between two others.
 func (s *Store) ReadHistory(ctx context.Context, request HistoryRequest, limit *MemoryLimit) (History, error) {
 	id := s.keyring.GetRecordID(request.Key)
-	return s.readHistory(ctx, id, request, limit, s.coordinator.Map().Recovery.GetGeneration(id))
+	return s.readHistory(ctx, id, request, limit, func() uint64 { return s.coordinator.Map().Recovery.GetGeneration(id) })
 }
 
 // ReadHistoryByID is ReadHistory for a request without a Key. Its entries are in the order of their versions even after a recovery.
 func (s *Store) ReadHistoryByID(ctx context.Context, id wire.RecordID, request HistoryRequest) (History, error) {
-	return s.readHistory(ctx, id, request, nil, 0)
+	return s.readHistory(ctx, id, request, nil, func() uint64 { return 0 })
 }
 
-// readHistory takes the Generation of HistoryEvidence.
-func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request HistoryRequest, limit *MemoryLimit, generation uint64) (History, error) {
+// readHistory calls getGeneration for the Generation of HistoryEvidence after its read, which can fetch the map of a recovery.
+func (s *Store) readHistory(
+	ctx context.Context, id wire.RecordID, request HistoryRequest, limit *MemoryLimit, getGeneration func() uint64,
+) (History, error) {
 	ctx, cancel := applyHistoryTimeout(ctx)
 	defer cancel()
 	// The read also keeps a revoked client out, whatever list the archive has.
@@ -126,7 +128,7 @@ func (s *Store) readHistory(ctx context.Context, id wire.RecordID, request Histo
 	evidence := HistoryEvidence{
 		Current:            current,
 		IsCurrentDecrypted: err == nil,
-		Generation:         generation,
+		Generation:         getGeneration(),
 		LastPageAt:         time.Now().Add(time.Until(deadline) / 3), // Large values make the list shorter instead of late.
 		QueryArchives: func(query history.Query) (history.Answer, error) {
 			query.Record = id

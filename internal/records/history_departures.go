@@ -172,6 +172,7 @@ func mayCopyEarlierValue(record Record, departure erasurelist.Departure) bool {
 	stored := provenance.Decode(provenance.ClearStaleOrigin(record.Plaintext, record.Version))
 	position := stored.BackupPosition
 	firstSlot := wire.Version{Counter: first.Counter, UnixNano: first.UnixNano, Origin: first.GetOrigin(), Sequence: first.Sequence}
-	return stored.BackupTime != 0 && position.IsFromCluster(departure.ClusterID) &&
-		(position.GetEpoch() < departure.Generation || position.GetSlot().Less(firstSlot))
+	// The copy of an overwrite has no position.
+	return stored.BackupTime != 0 &&
+		(!position.IsFromCluster(departure.ClusterID) || position.GetEpoch() < departure.Generation || position.GetSlot().Less(firstSlot))
 }

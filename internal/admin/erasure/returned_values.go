@@ -21,6 +21,7 @@ var (
 	ErrOutdatedLog         = errors.New("that file may predate an earlier recovery or restore; use its latest copy, or erase the keys again if their values are not new")
 	ErrPossiblyFailedWrite = errors.New("they may be failed writes from before the erasure; erase the keys again, or store the values again if they are new")
 	ErrUnloggedErasure     = errors.New("that file predates their erasure, so the values may be erased ones; erase the keys again, unless they are new")
+	ErrReplacedValue       = errors.New("the archives keep those values, which may be erased ones; read the keys' histories, and erase each key again that has an erased value there")
 )
 
 // keptKeys are the erased keys whose values may be erased data or new data.
@@ -28,6 +29,7 @@ type keptKeys struct {
 	belowTombstone []string // see ErrOutdatedLog
 	blindWrites    []string // see ErrPossiblyFailedWrite
 	unlogged       []string // see ErrUnloggedErasure
+	replaced       []string // see ErrReplacedValue
 }
 
 func (e *Eraser) checkKeptKeys(kept keptKeys) (err error) {
@@ -40,13 +42,16 @@ func (e *Eraser) checkKeptKeys(kept keptKeys) (err error) {
 	if keys := slices.Sorted(slices.Values(kept.unlogged)); len(keys) > 0 {
 		err = errors.Join(err, fmt.Errorf("the erased keys %q have or had values, and %s lacks their tombstones: %w", keys, e.LogPath, ErrUnloggedErasure))
 	}
+	if keys := slices.Sorted(slices.Values(kept.replaced)); len(keys) > 0 {
+		err = errors.Join(err, fmt.Errorf("a restore has replaced other values of the erased keys %q: %w", keys, ErrReplacedValue))
+	}
 	return err
 }
 
 // findStaleKeys returns the erased keys of suspended partitions whose values precede their tombstones, and are no new data.
 // Such a value is kept if clients may have written it after a recovery that log does not know: in any other partition,
 // and if log has missed the end of an earlier suspension. So is a copy from a backup that log does not know.
-// It records that the other tombstones are current, and adds the pending keys of the values that a restore has replaced.
+// It records that the other tombstones are current.
 func (e *Eraser) findStaleKeys(ctx context.Context, log *erasureLog) (staleKeys []string, kept keptKeys, err error) {
 	var mutex sync.Mutex
 	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
@@ -59,9 +64,11 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log *erasureLog) (staleKeys 
 		isLaterCopy := log.isFromLaterBackup(key, current)
 		mayBeLaterCopy := e.mayBeFromLaterBackup(*log, key, current, tombstone.Version)
 		mayBeNew := isServed || e.hasMissedRecovery(tombstone.Epoch) || (mayBeLaterCopy && current.Exists())
-		replacesReturnedValue := !isServed && e.wasRecovered() &&
-			(isLaterCopy && replacesEarlierVersion(age, log.Tombstones[key]) ||
-				(isLaterCopy || mayBeLaterCopy) && replacesChoice(current, log.Tombstones[key]))
+		// The replaced value may also be new data, and a higher bound would destroy the writes since the backup with it.
+		if e.wasRecovered() && (isLaterCopy && replacesEarlierVersion(age, log.Tombstones[key]) ||
+			(isLaterCopy || mayBeLaterCopy) && replacesChoice(current, log.Tombstones[key])) {
+			kept.replaced = append(kept.replaced, key)
+		}
 		isDatedEarlier := !log.Erasures.SelectKey(key).Select(func(erasure bulk.Erasure) bool {
 			return age.UnixNano/1000 < max(erasure.StartedAt, erasure.FinishedAt)
 		}).IsEmpty()
@@ -71,10 +78,6 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log *erasureLog) (staleKeys 
 		switch {
 		case current.Version == log.Tombstones[key]:
 			log.TombstoneEpochs[key] = e.getEpoch()
-		case replacesReturnedValue: // The archives may have that value, and the logged tombstone does not cover it.
-			e.keepOriginalTombstone(*log, key, tombstone)
-			log.Tombstones[key], log.TombstoneEpochs[key] = current.Version, e.getEpoch()
-			log.PendingKeys = append(log.PendingKeys, key)
 		case isLaterCopy:
 			if precedesTombstone(age, log.Tombstones[key]) { // After lost disks, the versions have begun again.
 				e.keepOriginalTombstone(*log, key, tombstone)

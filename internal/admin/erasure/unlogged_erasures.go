@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -17,9 +19,23 @@ import (
 // selectMissedErasures returns the finished erasures of listed whose tombstones l lacks, or has only from an earlier attempt.
 func (l *erasureLog) selectMissedErasures(listed bulk.Erasures) bulk.Erasures {
 	finished := listed.Select(bulk.Erasure.IsFinished)
-	return l.selectUnlogged(finished).Merge(finished.SelectAgainst(l.Executed, func(erasure, executed bulk.Erasure) bool {
+	unlogged := finished.Merge(bulk.Erasures{})
+	maps.DeleteFunc(unlogged.Patients, func(patientID string, _ bulk.Erasure) bool { return l.hasPatientErasure(patientID) })
+	maps.DeleteFunc(unlogged.Keys, func(key string, _ bulk.Erasure) bool {
+		_, hasTombstone := l.Tombstones[key]
+		return hasTombstone
+	})
+	return unlogged.Merge(finished.SelectAgainst(l.Executed, func(erasure, executed bulk.Erasure) bool {
 		return executed.StartedAt != 0 && executed.StartedAt < erasure.StartedAt
 	}))
+}
+
+// hasPatientErasure reports whether l has the tombstones of an erasure of patientID, and not only those of single keys in its chart.
+// Release 0.6.0 has logged no Executed, but the tombstone of the Patient list.
+func (l *erasureLog) hasPatientErasure(patientID string) bool {
+	key := chart.FormatPatientKey(patientID)
+	_, hasTombstone := l.Tombstones[key]
+	return l.Executed.Patients[patientID].StartedAt != 0 || (hasTombstone && l.Executed.Keys[key].StartedAt == 0)
 }
 
 // findUnloggedValues returns the keys of the missed erasures whose records or archives may have a returned value.

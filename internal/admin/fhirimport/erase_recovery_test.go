@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/records"
 )
 
 // saveLog returns a function that returns the administrator's log to its present content.
@@ -34,8 +35,67 @@ func TestArchivesDestroyAnErasedChoiceThatALaterBackupReplaces(t *testing.T) {
 	c.Connection.Archives = newFailingArchiveClient
 	restoreErr := c.restoreNotes(saved, "")
 	c.checkChartNote("")
-	if err := c.eraser.CheckArchives(t.Context()); restoreErr == nil && (err == nil || !strings.Contains(err.Error(), "erase repeat")) {
-		t.Errorf("no archive was asked to destroy the choice; the status is %v", err)
+	requireErrorNamingNote(t, restoreErr, erasure.ErrReplacedValue)
+	knownbug.ExpectFailure(t, "s4ops-7", "no archive was asked", func(t *testing.T) {
+		if err := c.eraser.CheckArchives(t.Context()); err == nil || !strings.Contains(err.Error(), "erase repeat") {
+			t.Errorf("no archive was asked to destroy the choice; the status is %v", err)
+		}
+	})
+}
+
+// s4erase-1: the archive fails, so a restore that asks it to destroy a value fails too, or leaves that request pending.
+func TestRestoreKeepsTheHistoryOfANewValueThatSettleHasChosen(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	c.editChartNote("erased")
+	c.eraseKey(chartNoteKey)
+	survivor := c.editChartNote("first")
+	c.editChartNote("second")
+	saved := c.exportNotes()
+	c.loseDisks()
+	c.chooseSurvivor(survivor)
+	c.Connection.Archives = newFailingArchiveClient
+	err := c.restoreNotes(saved, "")
+	requireErrorNamingNote(t, err, erasure.ErrReplacedValue)
+	if !erasure.NeedsOperator(err) {
+		t.Errorf("error = %v, expected one that ends the suspension", err)
+	}
+	c.checkChartNote("second")
+	if err := c.eraser.CheckArchives(t.Context()); err != nil && strings.Contains(err.Error(), "erase repeat") {
+		t.Errorf("the status is %v, expected no pending key", err)
+	}
+	c.setRecovery(1, false)
+	requireNoError(t, c.eraser.RepeatErasures(t.Context()))
+}
+
+// s4erase-2
+func TestErasedKeyHidesNoMissedErasureOfItsChart(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	survivor := c.editChartNote("erased")
+	c.eraseKey("Patient/0/other")
+	saved := c.exportNotes()
+	restoreLog := c.saveLog()
+	c.eraseChart()
+	restoreLog()
+	list := c.Memory.Records[bulk.ErasuresKey]
+	c.loseDisks()
+	c.Memory.Records[bulk.ErasuresKey] = list
+	c.chooseSurvivor(survivor)
+	if err := c.restoreNotes(saved, ""); err == nil || !strings.Contains(err.Error(), chartNoteKey) {
+		c.checkChartNote("")
+	}
+}
+
+// s4erase-6
+func TestOverwriteWithAListFromBeforeADepartureIsWithheld(t *testing.T) {
+	f, copied := overwriteFormerList(t)
+	isWithheld, err := records.DepartureEvidence{
+		ClusterID:     f.ClusterID,
+		GetGeneration: func(string) uint64 { return 0 },
+		ReadRecord:    func(key string) (records.Record, error) { return f.Memory.Read(t.Context(), key) },
+	}.MayPrecedeDeparture(copied, 1)
+	requireNoError(t, err)
+	if !isWithheld {
+		t.Error("the copy is served, expected it to be withheld")
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
-	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/knownbug"
@@ -21,41 +20,6 @@ func (c noteCluster) eraseKey(key string) {
 	c.t.Helper()
 	_, err := c.eraser.Erase(c.t.Context(), erasure.Request{Keys: []string{key}, AllowsUnknown: true})
 	requireNoError(c.t, err)
-}
-
-// The archive fails, so a restore that asks it to destroy a value fails too.
-func TestRestoreKeepsTheHistoryOfANewValueThatSettleHasChosen(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4erase-1", "an archive may keep their earlier values", func(t *testing.T) {
-		c := newNoteCluster(t, "own")
-		c.editChartNote("erased")
-		c.eraseKey(chartNoteKey)
-		survivor := c.editChartNote("first")
-		c.editChartNote("second")
-		saved := c.exportNotes()
-		c.loseDisks()
-		c.chooseSurvivor(survivor)
-		c.Connection.Archives = newFailingArchiveClient
-		requireNoError(t, c.restoreNotes(saved, ""))
-	})
-}
-
-func TestErasedKeyHidesNoMissedErasureOfItsChart(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4erase-2", `the note is "erased"`, func(t *testing.T) {
-		c := newNoteCluster(t, "own")
-		survivor := c.editChartNote("erased")
-		c.eraseKey("Patient/0/other")
-		saved := c.exportNotes()
-		restoreLog := c.saveLog()
-		c.eraseChart()
-		restoreLog()
-		list := c.Memory.Records[bulk.ErasuresKey]
-		c.loseDisks()
-		c.Memory.Records[bulk.ErasuresKey] = list
-		c.chooseSurvivor(survivor)
-		if err := c.restoreNotes(saved, ""); err == nil || !strings.Contains(err.Error(), chartNoteKey) {
-			c.checkChartNote("")
-		}
-	})
 }
 
 func TestArchivesDestroyAChosenUndoLogOfAnErasedPatient(t *testing.T) {
@@ -111,21 +75,6 @@ func TestErasureDestroysACopyOfAListFromBeforeADeparture(t *testing.T) {
 		requireNoError(t, json.Unmarshal(encoded, &log))
 		if first := log.FormerLists[formatKey(2)]; !copied.Version.Less(first) {
 			t.Errorf("the archives keep the copy with the version %v, because the erased versions end at %v", copied.Version, first)
-		}
-	})
-}
-
-func TestOverwriteWithAListFromBeforeADepartureIsWithheld(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4erase-6", "the copy is served", func(t *testing.T) {
-		f, copied := overwriteFormerList(t)
-		isWithheld, err := records.DepartureEvidence{
-			ClusterID:     f.ClusterID,
-			GetGeneration: func(string) uint64 { return 0 },
-			ReadRecord:    func(key string) (records.Record, error) { return f.Memory.Read(t.Context(), key) },
-		}.MayPrecedeDeparture(copied, 1)
-		requireNoError(t, err)
-		if !isWithheld {
-			t.Error("the copy is served, expected it to be withheld")
 		}
 	})
 }
