@@ -21,7 +21,7 @@ import (
 func NeedsOperator(err error) bool {
 	return errors.Is(err, ErrOutdatedLog) || errors.Is(err, ErrPossiblyFailedWrite) || errors.Is(err, ErrUnloggedErasure) ||
 		errors.Is(err, ErrUnorderedErasure) || errors.Is(err, ErrUnappliedRecords) || errors.Is(err, ErrOutdatedArchives) ||
-		errors.Is(err, ErrBackupLacksErasures) || errors.Is(err, errArchiveUpdate)
+		errors.Is(err, ErrBackupLacksErasures) || errors.Is(err, ErrReplacedValue) || errors.Is(err, errArchiveUpdate)
 }
 
 // errArchiveUpdate prolongs no suspension, because clients refuse an outdated archive's values of erased keys.
@@ -38,6 +38,7 @@ func (e *Eraser) RepeatErasures(ctx context.Context) error {
 	kept.belowTombstone = slices.DeleteFunc(kept.belowTombstone, e.isServed)
 	kept.blindWrites = slices.DeleteFunc(kept.blindWrites, e.isServed)
 	kept.unlogged = slices.DeleteFunc(kept.unlogged, e.isServed)
+	kept.replaced = slices.DeleteFunc(kept.replaced, e.isServed)
 	return errors.Join(e.checkKeptKeys(kept), err)
 }
 
