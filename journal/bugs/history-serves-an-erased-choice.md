@@ -5,7 +5,7 @@
 - **Cause:** The archives store the choice as a new version above the logged tombstone. `findStaleKeys` looks only at the current record, finds one from a later backup, and so adds no pending key.
 - **Fix:** Restore and `recover` name the key and exit with 1, if a copy from a later backup may have replaced a choice or a version from before the tombstone.
   Its version shows both, because a restore keeps the counter of the version that it replaces.
-- **Remainder:** The archives serve the value until the key is erased again, and `erase status` exits with 0. A copy below the tombstone is named only by the first repetition that sees it.
+- **Remainder:** The archives serve the value until the key is erased again, and `erase status` exits with 0. A copy below the tombstone is named only by the first repetition that sees it. A returned first version of a chart's note looks like a placeholder, and is not named.
 - **Test:** `TestArchivesDestroyAnErasedChoiceThatALaterBackupReplaces`, whose last check is an expected failure, and `TestRestoreOfNewDataAsksNoArchiveToErase` in internal/admin/fhirimport.
 - **Cost:** The key is also named if the replaced value was new data.
 - **Not examined:** The archived values of import's own records, if `settle` chooses one from before a patient's erasure.

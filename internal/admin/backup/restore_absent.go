@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -42,7 +43,7 @@ func (r *recordRestorer) createRecord(ctx context.Context, record bulk.Record, o
 		return false, err
 	}
 	hasUnprovenLists := chart.IsPatientKey(record.Key) && len(r.guard.ListUnprovenLists(record.Key)) > 0
-	if hasUnprovenLists || needsPlaceholder(record) {
+	if hasUnprovenLists || erasure.NeedsPlaceholder(record.Plaintext) {
 		return false, nil
 	}
 	restored := r.newProvenance(record)

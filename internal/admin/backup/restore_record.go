@@ -5,13 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/chart"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
@@ -136,7 +135,7 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 
 // writeRecord replaces base with record, and gives it the provenance restored.
 func (r *recordRestorer) writeRecord(ctx context.Context, base wire.Version, record bulk.Record, restored provenance.Provenance) error {
-	if base.IsZero() && needsPlaceholder(record) {
+	if base.IsZero() && erasure.NeedsPlaceholder(record.Plaintext) {
 		oldest := provenance.Provenance{Origin: provenance.Origin{BackupTime: bulk.PlaceholderBackupTime}}
 		tombstone := envelope.Plaintext{Key: record.Key, Writer: cmp.Or(r.Identity.ID, record.Writer), Deleted: true}
 		var err error
@@ -146,14 +145,6 @@ func (r *recordRestorer) writeRecord(ctx context.Context, base wire.Version, rec
 	}
 	next := restored.AttachToSuccessor(record.Plaintext, base)
 	return r.replaceVersion(ctx, base, records.RestoredValue{Plaintext: next, Requests: record.Requests})
-}
-
-// needsPlaceholder reports whether record belongs to a chart whose erasure finds it only by a scan. A tombstone
-// precedes its creation, so that an erasure can exclude the value even if that is in flight when the restore is abandoned.
-func needsPlaceholder(record bulk.Record) bool {
-	chartID := chart.ParsePatientID(record.Key)
-	resourceType, isInChart := strings.CutPrefix(record.Key, chart.FormatKey(chartID, ""))
-	return isInChart && !record.Deleted && !slices.Contains(chart.ResourceTypes, resourceType)
 }
 
 // fenceVersion decides every interrupted write of the record, which no read may show.

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -65,7 +68,7 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log *erasureLog) (staleKeys 
 		mayBeLaterCopy := e.mayBeFromLaterBackup(*log, key, current, tombstone.Version)
 		mayBeNew := isServed || e.hasMissedRecovery(tombstone.Epoch) || (mayBeLaterCopy && current.Exists())
 		// The replaced value may also be new data, and a higher bound would destroy the writes since the backup with it.
-		if e.wasRecovered() && (isLaterCopy && replacesEarlierVersion(age, log.Tombstones[key]) ||
+		if e.wasRecovered() && (isLaterCopy && replacesEarlierVersion(current, log.Tombstones[key]) ||
 			(isLaterCopy || mayBeLaterCopy) && replacesChoice(current, log.Tombstones[key])) {
 			kept.replaced = append(kept.replaced, key)
 		}
@@ -99,7 +102,19 @@ func (e *Eraser) findStaleKeys(ctx context.Context, log *erasureLog) (staleKeys 
 		}
 		return nil
 	})
+	if len(kept.replaced) > 0 && !e.mayHaveArchive(ctx) {
+		kept.replaced = nil
+	}
 	return staleKeys, kept, err
+}
+
+// mayHaveArchive returns false only if every agent says that it has none.
+func (e *Eraser) mayHaveArchive(ctx context.Context) bool {
+	if e.Archives == nil {
+		return false
+	}
+	states, err := e.Archives().ReadErasureStates(ctx)
+	return err != nil || len(states) > 0 || (e.CheckAgents != nil && e.CheckAgents() != nil)
 }
 
 // precedesTombstone also covers a failed write that has lost its slot to tombstone.
@@ -107,9 +122,22 @@ func precedesTombstone(version, tombstone wire.Version) bool {
 	return version.Less(tombstone) || (bulk.GetSlot(version) == bulk.GetSlot(tombstone) && version.Digest != tombstone.Digest)
 }
 
-// replacesEarlierVersion reports whether the write with version has replaced another one from before tombstone.
-func replacesEarlierVersion(version, tombstone wire.Version) bool {
-	return precedesTombstone(version, tombstone) && bulk.GetSlot(wire.Version{}.NextSlot()).Less(bulk.GetSlot(version))
+// replacesEarlierVersion reports whether restored has replaced a version from before tombstone, other than its placeholder.
+func replacesEarlierVersion(restored records.Record, tombstone wire.Version) bool {
+	version := provenance.GetSourceVersion(restored.Plaintext, restored.Version)
+	firstSlot := wire.Version{}.NextSlot()
+	if NeedsPlaceholder(restored.Plaintext) {
+		firstSlot = firstSlot.NextSlot()
+	}
+	return precedesTombstone(version, tombstone) && bulk.GetSlot(firstSlot).Less(bulk.GetSlot(version))
+}
+
+// NeedsPlaceholder reports whether record belongs to a chart whose erasure finds it only by a scan. A tombstone
+// precedes its creation, so that an erasure can exclude the value even if that is in flight when the restore is abandoned.
+func NeedsPlaceholder(record envelope.Plaintext) bool {
+	chartID := chart.ParsePatientID(record.Key)
+	resourceType, isInChart := strings.CutPrefix(record.Key, chart.FormatKey(chartID, ""))
+	return isInChart && !record.Deleted && !slices.Contains(chart.ResourceTypes, resourceType)
 }
 
 // replacesChoice reports whether restored, a copy from a backup, may have replaced a choice of settle since tombstone.

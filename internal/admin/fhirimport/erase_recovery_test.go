@@ -67,6 +67,22 @@ func TestRestoreKeepsTheHistoryOfANewValueThatSettleHasChosen(t *testing.T) {
 	requireNoError(t, c.eraser.RepeatErasures(t.Context()))
 }
 
+// s4erase-1: the copy of a chart's note follows a placeholder, and has a lower version than the tombstone.
+func TestRestoreWithoutASurvivorNamesNoErasedKey(t *testing.T) {
+	c := newNoteCluster(t, "own")
+	for _, text := range []string{"first", "second", "erased"} {
+		c.editChartNote(text)
+	}
+	c.eraseKey(chartNoteKey)
+	c.editChartNote("new")
+	saved := c.exportNotes()
+	c.loseDisks()
+	clear(c.Memory.LastSlots)
+	c.Connection.Archives = newFailingArchiveClient
+	requireNoError(t, c.restoreNotes(saved, ""))
+	c.checkChartNote("new")
+}
+
 // s4erase-2
 func TestErasedKeyHidesNoMissedErasureOfItsChart(t *testing.T) {
 	c := newNoteCluster(t, "own")
