@@ -719,6 +719,10 @@ A verdict rests on reading unless it names a run. Nobody has read this reader's 
 | `TestFlagOfAFilteredIncrementAcceptsNoSkippedExport`, `TestManifestWithoutARequestProvesNoHistoryOfANewPatient` | Each requires a refusal. | Stricter |
 | `TestAppendedNoteMergesWithTheSourcesNewLabels` | It has six cases, whose second export has more labels. | Stricter. Its former case passed in one run too. |
 | `TestHistoryListsTheCurrentVersionAboveALostOne`, `TestStalledSiteLeavesTimeForAnotherDownloadOfTheList` | They supply the fixes' new inputs: the generation, and the servers' sites. | As strict. The first now compares the whole order. |
+| `TestNoScheduleOfSuspendedWritersExpiresARequest` | It is an expected failure with the same seeds, `TestNoScheduleOfSuspendedWritersAndRestartsExpiresARequest`. The passing variant has one suspension and no restart. | **Weaker, and left.** The fix that passed it caused s4stamp-1 to s4stamp-4, and was replaced. In one run each, restarts alone and repeated suspensions alone made that variant lose a request, at seeds 245 and 232. s4core-2 is in the README. |
+| `TestArchivesDestroyAnErasedChoiceThatALaterBackupReplaces` | Restore must name the key, and the request to the archives is an expected failure again. | **Weaker, and left.** That destruction also hit new values (s4erase-1). s4ops-7 is in the README. |
+| `TestRestoreKeepsTheHistoryOfANewValueThatSettleHasChosen` | It expects `ErrReplacedValue` instead of no error. | Accepted. It was an expected failure, and now also requires the value, no pending key, and an error that ends the suspension. **Restore exits with 1 although that value was new.** |
+| `TestRecoverNamesAValueOfAnErasureThatTheLogHasMissed` | Its check of the note became an expected failure within a loop, which either case satisfied for both. | **Slightly weaker. Restored** by one subtest for each case. |
 | The other expected failures | They are ordinary tests, or cover what remains. | As strict or stricter, with the same limits. None has kept its check under a new condition. |
 | `TestCopyOfAConditionalWriteGetsNoConflictAfterAMove`, `TestRemovedSiteLosesAccess`, `TestSiteRevocationNamesAnotherAdminHostWithoutASite` | A further case or assertion | Stricter |
 | The previous reader's `TestPatientMergeIsKilledAtEveryWrite`, `TestRunningArchiveStoresEveryValueInRealTime` and `TestImportChangesNoEntryOfABlockedChart` | They restore earlier checks. | Confirmed. The helpers that they share have the former bodies. |

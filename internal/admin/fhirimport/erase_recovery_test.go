@@ -192,28 +192,30 @@ func TestReturnedCopyFromAnEarlierBackupIsDeleted(t *testing.T) {
 
 // s4ops-2: the log is empty, or has only the tombstone of an earlier erasure of the same chart.
 func TestRecoverNamesAValueOfAnErasureThatTheLogHasMissed(t *testing.T) {
-	for _, hasEarlierErasure := range []bool{false, true} {
-		c := newNoteCluster(t, "own")
-		requireNoError(t, c.eraser.UpdateArchives(t.Context())) // It saves an empty log.
-		if hasEarlierErasure {
-			c.editChartNote("first")
+	for name, hasEarlierErasure := range map[string]bool{"empty log": false, "earlier erasure": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newNoteCluster(t, "own")
+			requireNoError(t, c.eraser.UpdateArchives(t.Context())) // It saves an empty log.
+			if hasEarlierErasure {
+				c.editChartNote("first")
+				c.eraseChart()
+			}
+			survivor := c.editChartNote("erased")
+			restoreLog := c.saveLog()
 			c.eraseChart()
-		}
-		survivor := c.editChartNote("erased")
-		restoreLog := c.saveLog()
-		c.eraseChart()
-		restoreLog()
-		c.setRecovery(1, true)
-		c.chooseSurvivor(survivor)
-		requireNoError(t, c.eraser.RepeatBeforeResumption(t.Context()))
-		c.setRecovery(1, false)
-		requireErrorNamingNote(t, c.eraser.RepeatAfterRecovery(t.Context()), erasure.ErrUnloggedErasure)
-		knownbug.ExpectFailure(t, "s4ops-2", `the note is "erased"`, func(*testing.T) { c.checkChartNote("") })
-		if err := c.eraser.CheckRecovery(t.Context()); err == nil || !strings.Contains(err.Error(), `--patient "0"`) {
-			t.Errorf("the status is %v, expected an error that names the patient", err)
-		}
-		c.eraseChart()
-		requireNoError(t, c.eraser.CheckRecovery(t.Context()))
+			restoreLog()
+			c.setRecovery(1, true)
+			c.chooseSurvivor(survivor)
+			requireNoError(t, c.eraser.RepeatBeforeResumption(t.Context()))
+			c.setRecovery(1, false)
+			requireErrorNamingNote(t, c.eraser.RepeatAfterRecovery(t.Context()), erasure.ErrUnloggedErasure)
+			knownbug.ExpectFailure(t, "s4ops-2", `the note is "erased"`, func(*testing.T) { c.checkChartNote("") })
+			if err := c.eraser.CheckRecovery(t.Context()); err == nil || !strings.Contains(err.Error(), `--patient "0"`) {
+				t.Errorf("the status is %v, expected an error that names the patient", err)
+			}
+			c.eraseChart()
+			requireNoError(t, c.eraser.CheckRecovery(t.Context()))
+		})
 	}
 }
 
