@@ -9,6 +9,8 @@
 - the source has not removed or withheld its `Patient`, or, outside a `Group`, has gone on exporting its other resources and omitted none; and
 - in a `Group`, it was bound before, and its chart has a resource if the source exports no Patients.
 
+A resource that can have several patients, such as an `Appointment`, may have been exported for another one, so it shows neither membership nor that a patient has stayed. The rule goes by type, because a ledger does not record a resource's other patients.
+
 Only a complete export closes the gap. An undo keeps it while a later run states the patient.
 
 **Flags.** Each statement of the operator has its own: `--allow-gap` has the meanings of release 0.6.0, `--member-history` states the history, `--constant-filter` that no resource leaves a filter, and `--request` the scope.

@@ -1,7 +1,9 @@
 # A shared resource hides a new member
 
-- **ID:** s4gap-2. **Promise:** FH4, I20. **Status:** open. **Found by:** a model-run tester of the fixes for joining patients.
+- **ID:** s4gap-2. **Promise:** FH4, I20. **Status:** fixed. **Found by:** a model-run tester of the fixes for joining patients.
 - **Symptom:** A `Group`'s export had a member's Appointment that also named an allergic non-member. That patient joined in an increment with a new allergy. Import exited with 0, and served the list without the earlier allergy.
 - **Cause:** The Appointment binds the non-member, and `findNewMembers` takes each bound patient for a member.
-- **Rule that would fix it:** If the source exports Patients, a member is new until an export has had its `Patient`. Otherwise, only a resource without another patient shows membership.
-- **Test:** `TestKnownBugSharedResourceHidesAJoin`, which is expected to fail.
+- **Fix:** A bound patient is new in the first export that has its `Patient` or a resource of a type that cannot be shared.
+- **Test:** `TestSharedResourceHidesNoJoin` and `TestOnlyAnUnsharedResourceShowsAJoinWithoutPatients`.
+- **Cost:** Without Patients, a member who had only shareable types gets a conflict with its first other resource.
+- **Limit:** The list of the shared type itself has only the resources that name a member, and no mark until that export.

@@ -193,6 +193,7 @@ func (s *bindingStage) loadCases(
 	for _, claim := range claims {
 		current := getCase(fhir.HashPatientID(claim.SourceID))
 		claim.Persons = append(current.claim.Persons, claim.Persons...)
+		claim.HasOwnResource = claim.HasOwnResource || current.claim.HasOwnResource
 		current.claim = claim
 	}
 	rows, rowsErr := encodedRows.Decode()

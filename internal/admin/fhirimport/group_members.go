@@ -2,6 +2,7 @@ package fhirimport
 
 import (
 	"maps"
+	"path"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
@@ -23,6 +24,7 @@ type groupMembers struct {
 	removals      map[fhir.SourcePatient][]patientRemoval
 	present       []fhir.SourcePatient // those whose Patient resources the source has in some chart
 	// lastRuns has the last run that has stated one of each patient's other resources which the source still has.
+	// A type for which fhir.MayBeShared is true does not count.
 	lastRuns map[fhir.SourcePatient]int64
 	// chartsWithOmissions has the IDs of the charts of which a complete export has omitted a resource.
 	chartsWithOmissions map[string]bool
@@ -33,10 +35,12 @@ type groupMembers struct {
 
 // memberClaim is the export's claim of one patient.
 type memberClaim struct {
-	chartID    string
-	hasPatient bool // the export has the Patient resource
-	wasBound   bool
-	wasAbsent  bool // see identity.Binding.IsAbsent
+	chartID        string
+	hasPatient     bool // the export has the Patient resource
+	hasOwnResource bool // see identity.Claim
+	hadPatient     bool // an earlier export has had the Patient resource
+	wasBound       bool
+	wasAbsent      bool // see identity.Binding.IsAbsent
 }
 
 // patientRemoval is a Patient resource that the source has removed from one chart, or withheld.
@@ -105,17 +109,18 @@ func (r *importRun) hasHistory(resourceType string) bool {
 func (s *bindingStage) addGroupClaim(current *patientCase, base identity.Binding) {
 	isClaimed := current.claim.ChartID != ""
 	// No list takes the Patient of a duplicate, so only its binding can record an omission.
-	isOmitted := !isClaimed && base.SameAs != 0 && slices.Contains(s.coverage.CompleteTypes, "Patient")
+	isOmitted := !current.claim.HasOwnResource && base.SameAs != 0 && slices.Contains(s.coverage.CompleteTypes, "Patient")
 	s.stageMutex.Lock()
 	defer s.stageMutex.Unlock()
-	if isOmitted || (isClaimed && base.IsAbsent()) {
+	if isOmitted || (current.claim.HasOwnResource && base.IsAbsent()) {
 		s.absenceChanges[current.patient] = isOmitted
 		s.gapShards.AddShard(plan.GetPatientShard(current.patient))
 	}
 	if s.group != nil && isClaimed {
 		s.group.claims[current.patient] = memberClaim{
 			chartID: current.claim.ChartID, hasPatient: len(current.claim.Persons) > 0,
-			wasBound: base.ChartID != "", wasAbsent: base.IsAbsent() || base.HasSkippedOmission(),
+			hasOwnResource: current.claim.HasOwnResource, hadPatient: base.Person != nil,
+			wasBound: base.ChartID != "", wasAbsent: (base.IsAbsent() && !isOmitted) || base.HasSkippedOmission(),
 		}
 	}
 }
@@ -131,7 +136,7 @@ func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
 	if s.group.chartsWithResources != nil && ledger.HasResources() {
 		s.group.chartsWithResources[chartID] = true
 	}
-	if s.group.isWholeServer && !isPatientKey {
+	if !isPatientKey && !fhir.MayBeShared(path.Base(key)) {
 		for _, row := range ledger.ListPatientRows(key, false) {
 			if row.IsPresent {
 				s.group.lastRuns[row.Patient] = max(s.group.lastRuns[row.Patient], row.RunNumber)
@@ -172,6 +177,15 @@ func (g *groupMembers) isReturning(patient fhir.SourcePatient, claim memberClaim
 	})
 }
 
+// isJoining reports whether the export is the first to show that patient is in the Group. A member's shared resource
+// also binds a patient who is not. It requires that g.present is sorted.
+func (g *groupMembers) isJoining(patient fhir.SourcePatient, claim memberClaim) bool {
+	_, isPresent := slices.BinarySearch(g.present, patient)
+	_, hadOwnResource := g.lastRuns[patient]
+	wasMember := claim.hadPatient || isPresent || hadOwnResource
+	return !g.isWholeServer && (!claim.wasBound || (claim.hasOwnResource && !wasMember))
+}
+
 // findNewMembers follows decideBindings, and makes storeVerdicts visit the bindings of the patients that it finds.
 func (s *bindingStage) findNewMembers() {
 	if s.group == nil {
@@ -180,7 +194,7 @@ func (s *bindingStage) findNewMembers() {
 	slices.Sort(s.group.present)
 	for patient, claim := range s.group.claims {
 		mayHaveLeft := s.group.chartsWithResources != nil && !s.group.chartsWithResources[claim.chartID]
-		if (!claim.wasBound && !s.group.isWholeServer) || mayHaveLeft || s.group.isReturning(patient, claim) {
+		if s.group.isJoining(patient, claim) || mayHaveLeft || s.group.isReturning(patient, claim) {
 			s.group.newPatients[patient] = true
 			s.addShard(&s.gapShards, plan.GetPatientShard(patient))
 		}

@@ -26,8 +26,9 @@ func (c *testCluster) addPatientDeletion(next testImport) testImport {
 }
 
 // The source records an allergy while it omits the patient.
-func TestKnownBugSharedResourceHidesAReturn(t *testing.T) {
-	expectServedList(t, "s4gap-1", func(c *testCluster) {
+func TestSharedResourceHidesNoReturn(t *testing.T) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		patient, other := formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)
 		appointment := formatAppointment("booked", "Patient/0", "Patient/1")
 		c.requireImport(c.newRequestImport(1, appointmentRequest, patient, other, appointment))
@@ -37,16 +38,18 @@ func TestKnownBugSharedResourceHidesAReturn(t *testing.T) {
 }
 
 // The patient has an allergy from before it joins.
-func TestKnownBugSharedResourceHidesAJoin(t *testing.T) {
-	expectServedList(t, "s4gap-2", func(c *testCluster) {
+func TestSharedResourceHidesNoJoin(t *testing.T) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		appointment := formatAppointment("booked", "Patient/0", "Patient/1")
 		c.requireImport(c.newRequestImport(1, groupAppointmentRequest, formatPatient(1, "B", 1950), appointment))
 		c.requireImport(c.newRequestImport(2, addSince(groupAppointmentRequest, 1), formatPatient(0, "A", 1940), formatAllergy("b", 0, "latex")))
 	})
 }
 
-func TestKnownBugSharedResourceHidesTheReturnOfADuplicate(t *testing.T) {
-	expectServedList(t, "s4gap-3", func(c *testCluster) {
+func TestSharedResourceHidesNoReturnOfADuplicate(t *testing.T) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		importDay := func(day int, request string, lines ...string) {
 			c.requireImport(c.addPatientMap(c.newRequestImport(day, request, lines...), "8,0,", "7,0,8", "1,1,"))
 		}

@@ -50,6 +50,12 @@ func MayHavePatient(resourceType string) bool {
 	return isFound
 }
 
+// MayBeShared reports whether a resource of resourceType can have several patients, so that an export may have it for
+// only one of them.
+func MayBeShared(resourceType string) bool {
+	return participantPaths[resourceType] != nil || resourceType == "Account" || resourceType == "Contract"
+}
+
 // ListPatientTypes returns the sorted types for which MayHavePatient is true.
 func ListPatientTypes() []string { return slices.Clone(chart.ResourceTypes) }
 

@@ -89,6 +89,8 @@ type Claim struct {
 	ChartID  string
 	SameAs   fhir.SourcePatient
 	Persons  []Person // of the export's versions of the Patient
+	// HasOwnResource means that the export has a resource of the patient for whose type fhir.MayBeShared is false.
+	HasOwnResource bool
 }
 
 // IsBlocked reports whether the source may change none of the charts in ListCharts.

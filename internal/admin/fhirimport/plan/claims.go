@@ -16,7 +16,7 @@ func (p *Plan) addClaims(resource fhir.Resource) error {
 		if p.Options.PatientMap.IsDuplicate(sourceID) {
 			claim := p.FindMappedClaim(patient, sourceID)
 			claim.SourceID = sourceID
-			claim.Persons = []identity.Person{{}}
+			claim.Persons, claim.HasOwnResource = []identity.Person{{}}, true
 			return p.Claims.Add(GetPatientShard(patient), claim)
 		}
 	}
@@ -26,6 +26,8 @@ func (p *Plan) addClaims(resource fhir.Resource) error {
 			SourceID: resource.Patients[index],
 			ChartID:  chart.ParsePatientID(key),
 			SameAs:   p.Options.PatientMap.GetSameAs(patient),
+
+			HasOwnResource: !fhir.MayBeShared(resource.Name.GetType()),
 		}
 		if resource.Name.GetType() == "Patient" {
 			claim.Persons = []identity.Person{identity.ParsePerson(resource.Text)}
