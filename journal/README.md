@@ -59,6 +59,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Lost datagrams caused handshakes, which caused more loss](loss-and-handshakes.md)
 - [One budget for the memory that no caller has reserved](abandoned-transfers.md)
 - [Frames beyond a server's memory budgets wait on its disk](transfer-spool.md)
+- [A host bounds its concurrent downloads of a revocation list](list-downloads.md)
 
 ## Servers and storage
 
@@ -135,6 +136,9 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [A dose keeps the Medication that it was written for](medication-versions.md)
 - [A second patient joins a chart only on evidence](evidence-of-identity.md)
 - [An empty list is an answer only with proof](exported-types.md)
+- [An export of a Group covers only those who were members then](group-membership.md)
+- [A patient who joins or returns has a gap unless its export has its history](joining-patients.md)
+- [Which entries of a Patient record are a client's](client-persons.md)
 - [A list without imported entries needs a source that has its patient](lists-without-imported-entries.md)
 - [A person whose entries are in several charts](merged-patients.md)
 - [The differences that the twin fuzzer reports](twin-fuzzer-differences.md)
