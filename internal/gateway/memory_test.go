@@ -19,6 +19,7 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/gateway/limits"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 var largeValue = strings.Repeat("x", maskstore.MaxValueBytes)
@@ -319,7 +320,12 @@ func TestEntityTagsCountTowardTheConnectionLimit(t *testing.T) {
 	})
 }
 
+// The heap would otherwise include what the earlier tests have left.
 func TestFullConnectionsAndLargeWritesFitInTheHeapLimit(t *testing.T) {
+	knownbug.RunInChildProcess(t, checkFullConnectionsAndLargeWrites)
+}
+
+func checkFullConnectionsAndLargeWrites(t *testing.T) {
 	heapBytes := limits.ComputeHeapLimit(512 << 20)
 	synctest.Test(t, func(t *testing.T) {
 		f, listener := newFixtureWithHeap(t, heapBytes), &pipeListener{t: t, connections: make(chan net.Conn)}

@@ -16,6 +16,9 @@ import (
 // failure an ordinary test, which fails while its bug is open.
 const showVariable = "MASKSTORE_SHOW_KNOWN_BUGS"
 
+// childVariable names the environment variable that has the name of a child process's test.
+const childVariable = "MASKSTORE_CHILD_TEST"
+
 // ExpectFailure runs test, which asserts the correct behavior, and requires it
 // to fail with output that matches the regular expression symptom. bugID is the
 // bug's ID in the manual. It must be the last call of its test or subtest.
@@ -34,6 +37,17 @@ func ExpectFailure(t *testing.T, bugID, symptom string, test func(t *testing.T))
 	t.Logf("known bug %s fails as expected", bugID)
 }
 
+// RunInChildProcess runs test in a process without other tests, for a measurement of the whole process.
+// It must be the only call of its test.
+func RunInChildProcess(t *testing.T, test func(t *testing.T)) {
+	t.Helper()
+	if os.Getenv(childVariable) == t.Name() {
+		test(t)
+	} else if output, err := runChildTest(t.Context(), t.Name()); err != nil {
+		t.Fatalf("the child process has failed: %v\n%s", err, output)
+	}
+}
+
 func runChildTest(ctx context.Context, testName string) ([]byte, error) {
 	executable, err := os.Executable()
 	if err != nil {
@@ -41,7 +55,7 @@ func runChildTest(ctx context.Context, testName string) ([]byte, error) {
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
 	command := exec.CommandContext(ctx, executable, "-test.run="+pattern, "-test.timeout=5m")
-	command.Env = append(os.Environ(), showVariable+"=1")
+	command.Env = append(os.Environ(), showVariable+"=1", childVariable+"="+testName)
 	return command.CombinedOutput()
 }
 
