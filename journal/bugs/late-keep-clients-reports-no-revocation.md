@@ -9,3 +9,4 @@
 - **Cost:** A site that has returned after a removal keeps its old cutoff. If its second removal is interrupted and resumed with the flag, the command exits with 1 even if that run had revoked nothing.
   Another copy of the directory that knows no host of the site still exits with 0.
 - **Test:** `TestPlanThatKeepsRevokedClientsSaysSo` in internal/admin/provision.
+- **s4raise-5:** A model-run tester of this fix got the needless exit code 1 after an interrupted removal, its undo, and a later removal. The plan counts the hosts of any earlier cutoff. It is open, and has no test.

@@ -29,3 +29,17 @@ func TestRepeatedInstallKeepsADeletedTokenRevoked(t *testing.T) {
 		}
 	}
 }
+
+// s4raise-2
+func TestFirstInstallBesideAPrivateKeyCopiesTheToken(t *testing.T) {
+	f, installed := newFixture(t), t.TempDir()
+	bundle, err := f.createBundle(KindGateway, "ehr", "site-1")
+	f.check(err)
+	keyName := KindGateway.GetKeyFileName()
+	f.check(os.Rename(filepath.Join(bundle, keyName), filepath.Join(installed, keyName)))
+	_, err = InstallBundle(bundle, installed)
+	f.check(err)
+	if _, err := os.Stat(filepath.Join(installed, GatewayTokenFileName)); err != nil {
+		t.Errorf("the first installation has not copied the token: %v", err)
+	}
+}

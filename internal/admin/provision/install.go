@@ -43,7 +43,7 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 		}
 		switch existing, err := os.ReadFile(path); {
 		case errors.Is(err, fs.ErrNotExist) && entry.Name() == GatewayTokenFileName:
-			if !hasGatewayCredentials(destination) { // It is written first, so that an interrupted installation can be repeated.
+			if !hasGatewayCertificate(destination) { // It is written first, so that an interrupted installation can be repeated.
 				missing = slices.Insert(missing, 0, file{path, data, secretFileMode})
 			}
 		case errors.Is(err, fs.ErrNotExist):
@@ -71,10 +71,9 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 	return keptNames, nil
 }
 
-// hasGatewayCredentials reports whether directory has a gateway's certificate or private key.
-func hasGatewayCredentials(directory string) bool {
-	return CheckAbsent(filepath.Join(directory, string(KindGateway)+certificateExtension)) != nil ||
-		CheckAbsent(filepath.Join(directory, KindGateway.GetKeyFileName())) != nil
+// hasGatewayCertificate ignores a private key, which cert request may have created before the first installation.
+func hasGatewayCertificate(directory string) bool {
+	return CheckAbsent(filepath.Join(directory, string(KindGateway)+certificateExtension)) != nil
 }
 
 // checkSameHost returns an error if destination has another host's certificate, or a file of another kind of host.

@@ -172,3 +172,26 @@ func TestShortSuspensionsInEveryPrepareShortenNoRetention(t *testing.T) {
 		t.Errorf("the table retains a request for %v, expected %v", retention, Retention)
 	}
 }
+
+func TestTagsExpireAfterSeparateSuspensionsOfMembers(t *testing.T) {
+	knownbug.ExpectFailure(t, "s4raise-4", "the table has a tag", func(t *testing.T) {
+		m := newClockModel(1)
+		readClocks := func() ClockReadings { return m.readOffsetClocks([10]time.Duration{}, 0, [2]int{8, 9}) }
+		suspendMembers := func(first int) {
+			m.now += time.Hour
+			for member := first; member < first+earlyMemberCount; member++ {
+				m.startedAt[member] += time.Hour // Its uptime stands still.
+			}
+		}
+		m.storeRequest(t, 1, readClocks())
+		suspendMembers(0)
+		m.storeRequest(t, 2, readClocks())
+		m.now += 24 * time.Hour
+		table := m.storeRequest(t, 3, readClocks())
+		suspendMembers(earlyMemberCount)
+		readings := readClocks()
+		if table.AlignTimes(readings); table.HasTag(0, readings.VotedTime) {
+			t.Errorf("the table has a tag after an hour, expected it for %v", Retention)
+		}
+	})
+}

@@ -65,3 +65,16 @@ func TestMoveOutlastsEvictions(t *testing.T) {
 		}
 	}
 }
+
+// s4raise-1
+func TestMarkOfAMoveDisplacesNoneOfTheLastWrites(t *testing.T) {
+	var table Table
+	for id := range uint64(MinEntryCount) {
+		table.Entries = append(table.Entries, NewEntry(10+id, startTime, Applied, wire.Version{}))
+	}
+	table.RetainUnknownRequests([]Request{{ID: moveID, UnixSeconds: uint32(startTime.Unix())}}, wire.Version{}, startTime)
+	table.EvictEntries(startTime.Add(2*Retention), MaxEntryCount)
+	if _, isFound := table.FindEntry(10); !isFound || !table.HasMoved() {
+		t.Errorf("the entries are %+v, expected the mark and all %d writes", table.Entries, MinEntryCount)
+	}
+}

@@ -162,7 +162,7 @@ func (e *Entry) mayBeWrite() bool { return e.Outcome.IsSuccess() || e.Outcome ==
 // findLastWrites returns the index from which t.Entries has at most count writes.
 func (t *Table) findLastWrites(count int) (index int) {
 	for index = len(t.Entries); index > 0 && count > 0; index-- {
-		if t.Entries[index-1].mayBeWrite() {
+		if entry := &t.Entries[index-1]; entry.mayBeWrite() && entry.ID != moveID {
 			count--
 		}
 	}
