@@ -15,4 +15,4 @@
 - **Open:** A member that is not in the old stamp, or is in another run, has no reading to grow from. With b+1 such early members, liars included, the suspension still counts twice. Repeated suspensions can also give a stamp whose readings are from different times. Only the model has shown those cases.
 - **Cost:** No round trip and no change of a format.
 - **Tests:** early_readings_test.go in internal/protocol/requesttable, and `TestMembersThatHaveNotCommittedTheBaseAreEarly`. The model passes 10,000 seeds with one suspension. With repeated ones and restarts it is an expected failure.
-- **s4raise-3:** A model-run tester of the fix showed the open part on real processes, in 4 of 10 trials with groups of 13. From n = 4b+4 on, b+1 members can be outside a stamp without any further fault. 451e203b had 5 of 10.
+- **s4raise-3:** A model-run tester of the fix showed the open part on real processes, in 4 of 10 trials with groups of 13. From n = 4b+4 on, b+1 members can be outside a stamp without any further fault. 451e203b had 5 of 10. In groups of ten it showed in 15 of 20 trials after writes by release 0.6.0.
