@@ -11,7 +11,7 @@
 
 A resource that can have several patients, such as an `Appointment`, may have been exported for another one, so it shows neither membership nor that a patient has stayed. The rule goes by type, because a ledger does not record a resource's other patients.
 
-Only a complete export closes the gap. An undo keeps it while a later run states the patient.
+A complete export closes the gap. So does one with `--member-history` whose period has the join, if the type's preceding export had the history too. An undo keeps it while a later run states the patient.
 
 **Flags.** Each statement of the operator has its own: `--allow-gap` has the meanings of release 0.6.0, `--member-history` states the history, `--constant-filter` that no resource leaves a filter, and `--request` the scope.
 

@@ -26,8 +26,8 @@ type groupMembers struct {
 	// lastRuns has the last run that has stated one of each patient's other resources which the source still has.
 	// A type for which fhir.MayBeShared is true does not count.
 	lastRuns map[fhir.SourcePatient]int64
-	// chartsWithOmissions has the IDs of the charts of which a complete export has omitted a resource.
-	chartsWithOmissions map[string]bool
+	// lastOmissions has, by chart ID, the highest Sequence of a complete export that has omitted a resource other than a Patient.
+	lastOmissions map[string]int64
 	// chartsWithResources has the IDs of the charts in which the source has a resource. It is nil if the source exports Patients.
 	chartsWithResources map[string]bool
 	newPatients         map[fhir.SourcePatient]bool
@@ -45,9 +45,12 @@ type memberClaim struct {
 
 // patientRemoval is a Patient resource that the source has removed from one chart, or withheld.
 type patientRemoval struct {
-	chartID     string
-	omittingRun int64 // 0 unless a complete export has omitted it
-	isDeleted   bool  // by the source, or by the resolution of a redaction
+	chartID   string
+	runNumber int64
+	sequence  int64 // of the export
+	isOmitted bool  // by a complete export
+	isLater   bool  // the command's export is older than the removal, so it cannot bring the Patient back
+	isDeleted bool  // by the source, or by the resolution of a redaction
 }
 
 // chartPatient is one of the source's patients in one chart.
@@ -70,13 +73,13 @@ func (r *importRun) newGroupMembers() *groupMembers {
 		return nil
 	}
 	members := &groupMembers{
-		isWholeServer:       !r.selectsGroup(imported),
-		types:               types,
-		claims:              map[fhir.SourcePatient]memberClaim{},
-		removals:            map[fhir.SourcePatient][]patientRemoval{},
-		chartsWithOmissions: map[string]bool{},
-		lastRuns:            map[fhir.SourcePatient]int64{},
-		newPatients:         map[fhir.SourcePatient]bool{},
+		isWholeServer: !r.selectsGroup(imported),
+		types:         types,
+		claims:        map[fhir.SourcePatient]memberClaim{},
+		removals:      map[fhir.SourcePatient][]patientRemoval{},
+		lastOmissions: map[string]int64{},
+		lastRuns:      map[fhir.SourcePatient]int64{},
+		newPatients:   map[fhir.SourcePatient]bool{},
 	}
 	if imported["Patient"] == nil && !members.isWholeServer {
 		members.chartsWithResources = map[string]bool{}
@@ -103,6 +106,24 @@ func (r *importRun) selectsGroup(imported coverage) bool {
 func (r *importRun) hasHistory(resourceType string) bool {
 	selectsAllTypes := r.options.Request != nil && len(r.plan.Options.RequestedTypes) == 0 && !r.plan.MayOmitType(resourceType)
 	return r.plan.CompleteTypes[resourceType] || (r.plan.Options.IsComplete && selectsAllTypes)
+}
+
+// listHistoryTypes returns identity.Coverage.HistoryTypes. A patient may have joined some time before the export that
+// has opened its gap, so the preceding export of the type must have had its new members' history too.
+func (r *importRun) listHistoryTypes() []string {
+	since, request := r.options.Since.UnixMicro(), r.options.Request
+	if !r.options.HasMemberHistory || r.options.AllowsGap || since <= 0 || (request != nil && !request.Until.IsZero()) {
+		return nil
+	}
+	earlier := r.state.listEvidence()
+	return slices.DeleteFunc(r.listCoveredTypes(r.state.getCoverage(r.state.Runs)), func(resourceType string) bool {
+		proofs := selectProofs(earlier, resourceType)
+		chain, _ := chainProofs(proofs)
+		lacksHistory := func(p proof) bool {
+			return max(p.End.Time, p.Until) >= since && p.Members.Time < max(p.End.Time, p.Until)
+		}
+		return !r.hasWholeType(resourceType, chain) || chain.Members.Time < since || slices.ContainsFunc(proofs, lacksHistory)
+	})
 }
 
 // addGroupClaim notes the claim of current, whose binding before the export is base.
@@ -146,16 +167,18 @@ func (s *bindingStage) addRemovedMembers(key string, ledger merge.Ledger) {
 	for name, row := range ledger.Rows {
 		if !isPatientKey {
 			if row.State.Presence == order.Omitted {
-				s.group.chartsWithOmissions[chartID] = true
+				s.group.lastOmissions[chartID] = max(s.group.lastOmissions[chartID], row.State.Export.Sequence, row.State.Export.RivalSequence)
 			}
 			continue
 		}
 		patient := fhir.HashPatientID(fhir.Reference{Name: name}.GetID())
 		isWithheld := slices.ContainsFunc(row.Unordered, func(s merge.Statement) bool { return s.State.Presence == order.Incomplete })
 		if isWithheld || row.IsRemovedAtSource() {
-			removal := patientRemoval{chartID: chartID, isDeleted: !isWithheld && row.State.Presence == order.Deleted}
-			if !isWithheld && row.State.Presence == order.Omitted {
-				removal.omittingRun = row.RunNumber
+			removal := patientRemoval{chartID: chartID, runNumber: row.RunNumber, sequence: row.State.Export.Sequence}
+			if !isWithheld {
+				removal.isDeleted, removal.isOmitted = row.State.Presence == order.Deleted, row.State.Presence == order.Omitted
+				isRepeated := s.coverage.Export.Sequence < row.State.Export.Sequence && len(row.Unordered) == 0
+				removal.isLater = isRepeated && s.coverage.Export.OrderResource(0, row.State, order.Export{}) == order.Older
 			}
 			s.group.removals[patient] = append(s.group.removals[patient], removal)
 		} else if row.State.Presence == order.Present {
@@ -171,9 +194,15 @@ func (g *groupMembers) isReturning(patient fhir.SourcePatient, claim memberClaim
 		// Other resources may still refer to a deleted patient, as after a merge.
 		isReference := removal.isDeleted && !claim.hasPatient
 		// An export that has omitted only the Patient resource shows that the patient has not left.
-		hasStayed := removal.omittingRun != 0 && g.lastRuns[patient] >= removal.omittingRun
-		isExempt := (isReference || hasStayed) && g.isWholeServer && !g.chartsWithOmissions[removal.chartID]
-		return !isExempt && (removal.chartID == claim.chartID || !isPresent)
+		hasStayed := removal.isOmitted && removal.runNumber != 0 && g.lastRuns[patient] >= removal.runNumber
+		lastOmission, hasOmission := g.lastOmissions[removal.chartID]
+		// An earlier export of another type may have omitted the patient, whose own resource is then a return.
+		isUnrelated := isReference && !claim.hasOwnResource && lastOmission != 0 && lastOmission < removal.sequence
+		isExempt := (isReference || hasStayed) && g.isWholeServer && (!hasOmission || isUnrelated)
+		if removal.chartID == claim.chartID {
+			return !isExempt && !removal.isLater
+		}
+		return !isExempt && !isPresent
 	})
 }
 
@@ -201,7 +230,7 @@ func (s *bindingStage) findNewMembers() {
 	}
 }
 
-// openMemberGaps gives a patient who has joined or returned the gaps that only a complete export closes, even while it
+// openMemberGaps gives a patient who has joined or returned the gaps of the types without its history, even while it
 // is blocked. It also records the omission or the return of a duplicate.
 func (s *bindingStage) openMemberGaps(patient fhir.SourcePatient, binding *identity.Binding) {
 	if binding.ClaimedChartID == "" {

@@ -69,3 +69,37 @@ func TestPatientWhoReturnsToAGroupWithoutPatientsHasAGap(t *testing.T) {
 	c.checkConflicts(newImport(4, true, latex, penicillin, egg, soy))
 	c.checkMark(formatKey(1), false)
 }
+
+// s4gap-6
+func TestMemberHistoryClosesNoGapOfAnEarlierPeriod(t *testing.T) {
+	t.Parallel()
+	const request = "Group/1/$export?_type="
+	for _, sinceDay := range []int{2, 3} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)))
+		c.checkConflicts(c.newRequestImport(3, addSince(request+allergyType, 1), formatAllergy("a", 1, "soy")))
+		c.requireImport(c.newRequestImport(4, addSince(request+patientType, 1), formatPatient(0, "A", 1940)))
+		next := c.newRequestImport(5, addSince(request+allergyType, sinceDay), formatAllergy("b", 0, "latex")).stateMemberHistory()
+		for range 2 {
+			c.checkConflicts(next, merge.ReasonOutOfDate)
+			c.checkMark(formatKey(0), true)
+		}
+	}
+}
+
+// s4gap-9 and s4gap-10
+func TestDeletedPatientReturnsAfterARepeatedExportAndAReference(t *testing.T) {
+	t.Parallel()
+	patient, other := formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)
+	for _, returning := range []string{patient, formatAllergy("b", 0, "soy")} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newRequestImport(1, appointmentRequest, patient, other, formatAllergy("a", 0, "latex")))
+		earlier := c.newRequestImport(2, appointmentRequest, patient, other)
+		c.checkConflicts(earlier)
+		c.checkConflicts(c.addPatientDeletion(c.newRequestImport(3, addSince(appointmentRequest, 2), other)))
+		c.checkConflicts(earlier)
+		c.checkConflicts(c.newRequestImport(4, addSince(appointmentRequest, 3), formatAppointment("booked", "Patient/0", "Patient/1")))
+		c.checkConflicts(c.newRequestImport(5, addSince(appointmentRequest, 4), returning), merge.ReasonOutOfDate)
+		c.checkMark(formatKey(0), true)
+	}
+}

@@ -114,6 +114,8 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 		Export:        next.Export,
 		Sequences:     r.state.listSequences(r.plan.Export, next.Export),
 		CompleteTypes: next.CompleteTypes,
+		HistoryTypes:  r.listHistoryTypes(),
+		Since:         r.options.Since.UnixMicro(),
 	})
 	defer r.bindings.close()
 	defer r.listTypes.close()

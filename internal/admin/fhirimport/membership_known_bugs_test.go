@@ -81,13 +81,13 @@ func TestKnownBugBlockedMemberCountsAsNew(t *testing.T) {
 	})
 }
 
-func TestKnownBugMemberHistoryClosesNoGap(t *testing.T) {
-	expectNeedlessConflict(t, "s4gap-6", func(c *testCluster) {
-		const request = "Group/1/$export?_type="
-		c.requireImport(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)))
-		c.requireImport(c.newRequestImport(2, addSince(request+patientType, 1), formatPatient(0, "A", 1940)).stateMemberHistory())
-		c.checkConflicts(c.newRequestImport(3, addSince(request+allergyType, 1), formatAllergy("b", 0, "latex")).stateMemberHistory())
-	})
+func TestMemberHistoryClosesTheGapOfAnotherTypesExport(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	const request = "Group/1/$export?_type="
+	c.requireImport(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)))
+	c.requireImport(c.newRequestImport(2, addSince(request+patientType, 1), formatPatient(0, "A", 1940)).stateMemberHistory())
+	c.checkConflicts(c.newRequestImport(3, addSince(request+allergyType, 1), formatAllergy("b", 0, "latex")).stateMemberHistory())
 }
 
 func TestKnownBugExportWithUntilLosesMemberHistory(t *testing.T) {
@@ -115,25 +115,25 @@ func TestKnownBugDuplicateWithoutAPatientReturnsInEachExport(t *testing.T) {
 	})
 }
 
-func TestKnownBugRepeatedExportReturnsADeletedPatient(t *testing.T) {
-	expectNeedlessConflict(t, "s4gap-9", func(c *testCluster) {
-		other := formatPatient(1, "B", 1950)
-		c.requireImport(c.newRequestImport(1, serverRequest, other))
-		earlier := c.newRequestImport(2, addSince(serverRequest, 1), formatPatient(0, "A", 1940))
-		c.requireImport(earlier)
-		c.requireImport(c.addPatientDeletion(c.newRequestImport(3, addSince(serverRequest, 2), other)))
-		c.checkConflicts(earlier)
-	})
+func TestRepeatedExportReturnsNoDeletedPatient(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	other := formatPatient(1, "B", 1950)
+	c.requireImport(c.newRequestImport(1, serverRequest, other))
+	earlier := c.newRequestImport(2, addSince(serverRequest, 1), formatPatient(0, "A", 1940))
+	c.requireImport(earlier)
+	c.requireImport(c.addPatientDeletion(c.newRequestImport(3, addSince(serverRequest, 2), other)))
+	c.checkConflicts(earlier)
 }
 
-func TestKnownBugReferenceReturnsADeletedPatient(t *testing.T) {
-	expectNeedlessConflict(t, "s4gap-10", func(c *testCluster) {
-		patient, other := formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)
-		c.requireImport(c.newRequestImport(1, appointmentRequest, patient, other, formatAllergy("a", 0, "latex")))
-		c.requireImport(c.newRequestImport(2, appointmentRequest, patient, other))
-		c.requireImport(c.addPatientDeletion(c.newRequestImport(3, addSince(appointmentRequest, 2), other)))
-		c.checkConflicts(c.newRequestImport(4, addSince(appointmentRequest, 3), formatAppointment("cancelled", "Patient/0", "Patient/1")))
-	})
+func TestReferenceReturnsNoDeletedPatient(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	patient, other := formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)
+	c.requireImport(c.newRequestImport(1, appointmentRequest, patient, other, formatAllergy("a", 0, "latex")))
+	c.requireImport(c.newRequestImport(2, appointmentRequest, patient, other))
+	c.requireImport(c.addPatientDeletion(c.newRequestImport(3, addSince(appointmentRequest, 2), other)))
+	c.checkConflicts(c.newRequestImport(4, addSince(appointmentRequest, 3), formatAppointment("cancelled", "Patient/0", "Patient/1")))
 }
 
 func TestKnownBugFilterCountsAsAGroupWithoutAManifest(t *testing.T) {

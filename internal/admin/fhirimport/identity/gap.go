@@ -39,6 +39,9 @@ type Coverage struct {
 	Export        order.Export
 	Sequences     []int64 // Export.Sequence, and those of the imports of the same files with other flags
 	CompleteTypes []string
+	// HistoryTypes are those of which the export has the history of each patient who has joined from Since on.
+	HistoryTypes []string
+	Since        int64 // Unix microseconds
 }
 
 // Position returns the age of the export.
@@ -88,13 +91,20 @@ func (b *Binding) SetAbsent(isAbsent bool, export order.Export, runNumber int64)
 	b.closeGaps(runNumber, func(gap Gap) bool { return gap.Type == absenceType && gap.isFollowedBy(export) })
 }
 
-// IsClosedBy reports whether coverage is the same export, or a newer one that is complete for the gap's type.
+// IsClosedBy reports whether coverage is the same export, or a newer one with the history of the gap's type.
 func (g Gap) IsClosedBy(coverage Coverage) bool {
 	isComplete := slices.Contains(coverage.CompleteTypes, g.Type)
 	if slices.Contains(coverage.Sequences, g.Export.Sequence) && g.isRepeatable() {
 		return isComplete || !g.IsComplete
 	}
-	return isComplete && g.isFollowedBy(coverage.Export)
+	return (isComplete || g.hasHistoryIn(coverage)) && g.isFollowedBy(coverage.Export)
+}
+
+// hasHistoryIn reports whether the gap is that of a join in the period of coverage, which has its type's history.
+func (g Gap) hasHistoryIn(coverage Coverage) bool {
+	isDated := g.Export.Time != 0 && !g.Export.IsMisdated()
+	isInPeriod := isDated && coverage.Since <= g.Export.Time && g.Export.Time <= coverage.Position().Time
+	return g.Cause == Joined && isInPeriod && slices.Contains(coverage.HistoryTypes, g.Type)
 }
 
 // HasOpenGap reports whether the patient's chart may lack resources of an export.
