@@ -727,6 +727,19 @@ A verdict rests on reading unless it names a run. Nobody has read this reader's 
 | `TestCopyOfAConditionalWriteGetsNoConflictAfterAMove`, `TestRemovedSiteLosesAccess`, `TestSiteRevocationNamesAnotherAdminHostWithoutASite` | A further case or assertion | Stricter |
 | The previous reader's `TestPatientMergeIsKilledAtEveryWrite`, `TestRunningArchiveStoresEveryValueInRealTime` and `TestImportChangesNoEntryOfABlockedChart` | They restore earlier checks. | Confirmed. The helpers that they share have the former bodies. |
 
+## Changes since 7eb8f775
+
+Another model-run reader, which wrote none of these changes, read them up to 4e83b03d, and the restorations in 64992dd5 and 7eb8f775. It did not run these tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestFullConnectionsAndLargeWritesFitInTheHeapLimit` | It runs in a child process. | Accepted, with the same body, limit and workload. The child is the same binary, so it has the race detector too, and its failure fails the test. The gateway gains the 4 to 6 MiB that other tests had left, by the author's measurement. |
+| `TestUnversionedReferenceToABlockedPatientNamesNoChart` | It restores the reference without a version. | Confirmed. It requires the entry, and no reference to the blocked chart. |
+| `TestReadingsFromBeforeAMeasuredPauseExpireNoRequest` | It runs with and without `EarlyMembers`. | Confirmed. The case without them is the former one. |
+| `TestSlowUploadsLeaveRoomForAFastOneWithTheirClientID` | It restores the fast upload with the slow ones' ID, as an expected failure. | Confirmed. Both variants share the unchanged body, and s3spool-2 is in the README. |
+| `TestRecoverNamesAValueOfAnErasureThatTheLogHasMissed` | Each case is a subtest. | Confirmed. Each must now show s4ops-2, and the other assertions are unchanged. |
+| The tests of s4gap-1, -2, -3, -6, -9 and -10 | Six expected failures are ordinary tests. | As strict, with the same exports and assertions. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:

@@ -1,6 +1,6 @@
 # An archive took the revocation lists of wiped servers for current
 
-- **ID:** wiped-lists. **Status:** fixed. **Found by:** a model-run fixer, from a lead, on real processes.
+- **ID:** wiped-lists. **Status:** fixed. **Found by:** a model that checked a suspected bug on real processes.
 - **Symptom:** An agent was paused during `cert revoke`. Three of six servers then lost their disks, and the others stopped. The agent's archive answered the revoked workstation.
   An agent that had restarted instead refused, but only because its archive waited for the servers' clocks.
 - **Cause:** The [refresh of the list](../fresh-revocation-lists.md) counted any x answers. A server keeps its list in its data directory, and an Exchange does not say whether that is intact.

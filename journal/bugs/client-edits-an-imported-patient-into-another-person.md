@@ -1,6 +1,6 @@
 # A client edits an imported Patient into another person
 
-- **ID:** edited-patient. **Promise:** I21. **Status:** fixed. **Found by:** a model-run tester of import, as a lead.
+- **ID:** edited-patient. **Promise:** I21. **Status:** fixed, except for the limit below, which has no expected-failure test. **Found by:** a model-run tester of import, as a lead.
 - **Symptom:** A client gave a chart's imported `Patient` another name and birth date, and kept its `fullUrl`. Later imports added the former person's allergies to that chart, and exited with 0. The same `Patient` without that `fullUrl` opened a conflict.
 - **Cause:** Import took every edit of an admitted patient's entry for a correction, and compared only the entries without a source.
 - **Fix:** In a list that a client has written, an imported entry that shares neither a name nor the birth date with its source's person counts as a client's `Patient`. It blocks every source of the chart, and a confirmation covers only that description.

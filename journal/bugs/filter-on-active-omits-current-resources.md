@@ -1,6 +1,6 @@
 # A filter on `active` omits current resources
 
-- **ID:** s4client-8. **Promise:** FH4. **Status:** fixed. **Found by:** a model-run tester of the clients and connectors.
+- **ID:** s4client-8. **Promise:** FH4. **Status:** fixed, except for the limit below, which has no expected-failure test. **Found by:** a model-run tester of the clients and connectors.
 - **Symptom:** An export with `clinical-status=active` lacked a relapsed `Condition` and an allergy without a `clinicalStatus`. Searches for exactly those, such as the manual's `clinical-status:not=inactive,resolved`, had the total 0.
 - **Cause:** `currentStatusPattern` takes `active` for every current status. It is what remains of inactive-filter.
 - **Fix:** The proof of an export with such a filter has `IsActiveOnly`. The gateway accepts it only for a search whose `status` or `clinical-status` is exactly `active`.

@@ -1,6 +1,6 @@
 # `recover` left a returned erased value in a stopped archive
 
-- **ID:** recover-archives. **Promise:** ER4. **Status:** fixed. **Found by:** a model-run fixer, from a lead, on real processes.
+- **ID:** recover-archives. **Promise:** ER4. **Status:** fixed. **Found by:** a model that checked a suspected bug on real processes.
 - **Symptom:** After lost disks, `settle` chose an erased value, and one of two agents stopped. `recover --accept-data-loss` ended the suspension and exited with 1.
   Once that agent ran again and the other had stopped, a client read the value with `get --version`. While both ran, the other's mark of the erasure hid it.
 - **Cause:** That of [s3move-3](archives-serve-returned-erased-values.md): the command called the archives only after the suspension, and a repetition changes no digest.
