@@ -37,6 +37,9 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | 24f18eb8 | 60 to 340 | **Failed** in three tests of test/e2e |
 | 164bfe7b | 30 to 100 | Stopped near the end of its step `go test`, without a failure, to test a later commit |
 | f2f5e69c | None, after its first minute | **Failed** under the race detector, which crashed in `TestRunningArchiveLosesNoValueUnderLoad` |
+| 451e203b | None, on the CI's own machine | Passed in 26 minutes |
+| 44c5920a | 50 to 110 | **Failed** in `TestSelectiveForeignRestoreKeepsTheSuspension` |
+| 096252b6 | 40 to 170 | **Failed** under the race detector, in `TestFullConnectionsAndLargeWritesFitInTheHeapLimit` |
 
 In the first failure one of nine servers kept the version pending. The test had switched anti-entropy off, and required the sweep of lost Commits to reach every member, although its read skips a slow one.
 With one server paused during the sweep, that server lacked the Commit in 12 of 12 runs, and an agent with anti-entropy then gave it the Commit in all 12. The test now checks both steps.
@@ -51,5 +54,10 @@ The three tests then ran alternately with 5085f192, three times each at a load a
 
 The fifth was a SIGSEGV in the detector's own `SlotLock`, while a synctest bubble ran its timers. One of ten further processes ended in a failed internal check of the detector, and the others reached a timeout of 100 s without a report.
 In Go 1.26.8 all timers of a bubble share one context of the detector, which a `select` and the bubble's root can use at once. That interleaving is inferred from the source. The test now runs only without the detector, which gets the same tasks from `TestRunningArchiveStoresEveryValueInRealTime`.
+
+The sixth was no matter of timing. The fix of [s4ops-1](bugs/restore-keeps-a-stale-copy-by-its-time.md) gives that record another reason, and the test now requires both errors in turn.
+
+The seventh measured the heap of the whole test process, and found just over its limit of 256 MiB. Alone it finds 247 to 249 MiB in 12 runs, and after the package's other tests 253 in three.
+That those tests had left 3 MiB more under load is inferred. It now runs in a process of its own, with the same limit.
 
 CI has no `promtool`. With Debian's, version 2.42, `alerts_test.yml` passed at d8e55802.

@@ -1,6 +1,6 @@
 # Testers of the fixes since cde44df9
 
-Each tester was a model that had written none of the code. Their scripts are not in the project; each find has a file in [bugs/](bugs) and a Go test.
+Each tester was a model that had written none of the code. Their scripts are not in the project; each find has a file in [bugs/](bugs), and all but a few have a Go test.
 
 | IDs | Part | Commit | Finds |
 |---|---|---|---|
@@ -24,15 +24,23 @@ Each tester was a model that had written none of the code. Their scripts are not
 | s3core | The core, with a check of 738,478 calls against the promises | 5085f192 | 3 |
 | s3client | Clients, the gateway and import | 5085f192 | 22 |
 | s3ops | The operator's tools | 5085f192 | 8 |
-| s3write | The fixes of request IDs, moves and unordered disks | ac7424c7 | 5 |
+| s3write | The fixes of request IDs, moves and unordered disks, and upgrades from cde44df9 under load | ac7424c7 | 5 |
 | s3erase | Those of the archive, departures, membership and keys | 42ced6f6 | 5 |
 | s3chart | Those of empty lists, merges and identity | 6348bef5 and earlier | 14 |
 | s3move | Those of s3ops and s3core | 42ced6f6 | 6 |
 | s3spool | Those of the transport | 24f18eb8 | 2 |
 | s3late | Those of traces, writers' queues, revert and searches | 857addd9 and later | 3 |
-| s3write | Those of request IDs, moves and directories, and upgrades from cde44df9 under load | ac7424c7 | 5 |
+| s4core | The core, with a check of 323,659 calls against the promises | 451e203b | 2 |
+| s4client | Clients, the gateway and import | 451e203b | 15 |
+| s4ops | The operator's tools | 451e203b | 8 |
+| s4gate | The fixes of moves, downloads, uploads and erasure | a48fbbc0 | 7 |
+| s4chart | Those of persons, empty lists, restore and revert | 44c5920a | 5 |
+| s4stamp | The first fix of s4core, which had caused all four | ecbab3ab | 4 |
+| s4erase | The fixes of s4ops | 062c68a9 | 7 |
+| s4gap | Those of s4client, which had caused most | 096252b6 | 13 |
+| s4raise | The second fix of s4core, and those of s4gate | 7d0d004a | 5 |
 
-Every tester of fixes found bugs, and import's rules have the most. **No tester has tried** the fixes of s3write, s3move, s3erase-1 and -3, s3chart-3 to -5, -9 and -12 to -14, s3late-1, inactive-filter and uncommitted-catch-up, or run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
+Every tester of fixes found bugs, and import's rules have the most. **No tester was given** the fixes of s4chart, s4erase and s4gap-12, of s3write, s3move, s3erase-1 and -3, s3chart-3 to -5, -9 and -12 to -14, s3late-1, inactive-filter and uncommitted-catch-up, although s4ops and s4client covered their parts. None has run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
 
 ## The scripts of 0.6
 
@@ -115,3 +123,6 @@ No second reader has checked the two copies.
 - **Erasure:** A power loss during an archive's flush; repeating erasures one at a time can double the list.
 - **Import and restore:** `--part` with `abandon`; pinned Medications beside restore, revert and erase; an outdated log of erasures beside a surviving erased value.
   `appendReachableMedications` is quadratic in a chain of ingredients.
+- **Leads of the latest testers:** One run of an operator's model read a stale value after restore had warned of an unknown history; 451e203b did too, and four short attempts did not repeat it. A list from after a departure was once withheld after the loss of all disks.
+  `--keep-stored` of a redacted `Patient` may read as empty. A suspended writer may date the patches that it batches for others too early. A forward step of the wall clock may shorten the retries of an unreadable manifest.
+  Nobody has run imports beside liars and wrong clocks, the restore of format 5, or stamps beside servers of release 0.6.0 or a change of membership.

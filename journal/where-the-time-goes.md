@@ -54,3 +54,18 @@ They measure the fixes together, and none by itself.
 | Restore | 27,700, 28,500, 30,500 | 18,500, 22,000, 18,900 |
 
 The hot record is no slower. By the medians, **import has lost 18%, export 25% and restore 34%.** Nobody has traced which fix costs how much.
+
+## What all fixes of release 0.7.0 cost
+
+The method is the same. The host withheld 1 to 14 s of CPU time in each run.
+
+| | cde44df9 | 4e83b03d |
+|---|---|---|
+| `mass-casualty`, read p99 (ms) | 33.9, 31.5, 32.4 | 31.8, 33.3, 31.6 |
+| Its write p99 (ms) | 175, 167, 169 | 168, 170, 169 |
+| First import (records/s) | 11,900, 12,500, 13,400 | 9,800, 9,500, 9,900 |
+| The same import again | 27,200, 27,600, 30,200 | 18,200, 18,400, 19,200 |
+| Export | 33,800, 34,800, 37,200 | 27,500, 26,600, 27,500 |
+| Restore | 29,600, 29,100, 29,800 | 20,400, 20,700, 21,900 |
+
+By the medians, a first import has lost 22%, a repeated one 33%, export 21% and restore 30%.
