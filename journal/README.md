@@ -216,6 +216,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Testers of release 0.4.0](testers.md)
 - [The outages of release 0.4.0, tried again](outages-of-0.4.0.md)
 - [The last checks of release 0.6.0](last-checks-0.6.md)
+- [The last checks of release 0.7.0](last-checks-0.7.md)
 - [A model-run trial of the manual](manual-trial.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent check of release 0.2.0](independent-check-0.2.md)

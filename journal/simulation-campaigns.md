@@ -167,5 +167,8 @@ The script of `bulk-copy-settles-for-lying-listings` had stopped failing. The mu
 | 48786a19, with the stamps, the traces of missed writes and the new leases | 770000000 | 20,000 | 0 |
 | 03b27535 | 850000000 | 40,000 | [1 stale read](bugs/old-disk-voted-without-its-commit.md), now fixed |
 | 164bfe7b | 851000000 | 60,000 | 0 |
+| 451e203b | 860000000 | 200,000 | 0 |
+| d981aaa5, with a rule for clock readings that was taken back | 880000000 | 61,712 | 0 |
+| 7aa286fb, which lacks only the protocol's fix of s4raise-1 | 890000000 | 110,938 | No wrong answer, and [2 stalls](bugs/simulator-seeds-stall-without-a-diagnosis.md) that 451e203b has too |
 
 One seed with `--small-tables`, 610422195, was reported as a violation because of a fault of the checker (checker-3), which is fixed.

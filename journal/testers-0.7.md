@@ -39,6 +39,7 @@ Each tester was a model that had written none of the code. Their scripts are not
 | s4erase | The fixes of s4ops | 062c68a9 | 7 |
 | s4gap | Those of s4client, which had caused most | 096252b6 | 13 |
 | s4raise | The second fix of s4core, and those of s4gate | 7d0d004a | 5 |
+| s4final | [The promises](last-checks-0.7.md#the-promises), and the fixes of s4gap | 4e83b03d | 2 |
 
 Every tester of fixes found bugs, and import's rules have the most. **No tester was given** the fixes of s4chart, s4erase and s4gap-12, of s3write, s3move, s3erase-1 and -3, s3chart-3 to -5, -9 and -12 to -14, s3late-1, inactive-filter and uncommitted-catch-up, although s4ops and s4client covered their parts. None has run those of 0.6 cluster-7, reports-5 and s1erase-7 to -9.
 
