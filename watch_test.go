@@ -95,6 +95,14 @@ func (d *countingDialer) DialContext(ctx context.Context, network, address strin
 	return countingConnection{connection, d}, err
 }
 
+// resetAfterLastReply sets receivedBytes to 0 once it has grown by less than one segment in a second.
+func (d *countingDialer) resetAfterLastReply() {
+	const segmentBytes = 1500
+	for d.receivedBytes.Swap(0) >= segmentBytes {
+		time.Sleep(time.Second)
+	}
+}
+
 func (c countingConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	c.dialer.receivedBytes.Add(int64(byteCount))
@@ -110,7 +118,7 @@ func testUnchangedValueIsNotTransferred(t *testing.T, config maskstore.Config) {
 	version := must(client.Put(t.Context(), key, make([]byte, valueBytes)))
 	expected := fmt.Sprint(must(client.ListChart(t.Context(), "unchanged")))
 
-	dialer.receivedBytes.Store(0)
+	dialer.resetAfterLastReply() // The listing may have asked a second server for the value, and does not wait for that copy.
 	if actual := fmt.Sprint(must(client.ListChart(t.Context(), "unchanged"))); actual != expected {
 		t.Errorf("the second listing is %s, expected %s", actual, expected)
 	}

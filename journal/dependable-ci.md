@@ -40,6 +40,7 @@ Each ran `.ci/run` uncached in a fresh clone, on 32 cores.
 | 451e203b | None, on the CI's own machine | Passed in 26 minutes |
 | 44c5920a | 50 to 110 | **Failed** in `TestSelectiveForeignRestoreKeepsTheSuspension` |
 | 096252b6 | 40 to 170 | **Failed** under the race detector, in `TestFullConnectionsAndLargeWritesFitInTheHeapLimit` |
+| b48a9f64 | None | **Failed** under the race detector, in `TestClient/UnchangedValueIsNotTransferred` |
 
 In the first failure one of nine servers kept the version pending. The test had switched anti-entropy off, and required the sweep of lost Commits to reach every member, although its read skips a slow one.
 With one server paused during the sweep, that server lacked the Commit in 12 of 12 runs, and an agent with anti-entropy then gave it the Commit in all 12. The test now checks both steps.
@@ -59,5 +60,8 @@ The sixth was no matter of timing. The fix of [s4ops-1](bugs/restore-keeps-a-sta
 
 The seventh measured the heap of the whole test process, and found just over its limit of 256 MiB. Alone it finds 247 to 249 MiB in 12 runs, and after the package's other tests 253 in three.
 That those tests had left 3 MiB more under load is inferred. It now runs in a process of its own, with the same limit.
+
+The eighth counted one whole value where it expects none. A read can ask a second server for a value, and does not wait for that copy, which the test then counted as its next listing's.
+In 100 runs with a pause of 150 ms before the count, 22 received over 50 kB of such a copy in the pause, up to 404 kB, and none more than 33 kB afterwards. The test now begins to count once those replies have ended.
 
 CI has no `promtool`. With Debian's, version 2.42, `alerts_test.yml` passed at d8e55802.
