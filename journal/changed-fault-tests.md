@@ -758,3 +758,9 @@ No seed ends in an excused stall, and `settle` and `recover` get nothing from th
 | Test | Change | Verdict of a model-run second reader |
 |---|---|---|
 | `TestRunningArchiveLosesNoValueUnderLoad` | It runs only without the detector, [whose runtime it can crash](dependable-ci.md#runs). | **Weaker for data races. Restored** by `TestRunningArchiveStoresEveryValueInRealTime`, which runs `Archive.Run` under the detector beside silent and denying liars and refused maps. Its servers keep every value, so it needs no speed. The deadline of 5 s for a value is checked only in virtual time. |
+
+## A late copy of a listed value
+
+| Test | Change | Verdict of a model-run second reader |
+|---|---|---|
+| `TestClient/UnchangedValueIsNotTransferred` | It begins to count once the first listing's replies have ended (a653a0e9). | Accepted by reading, as strict: the limit and the value are the same, and the last reset precedes the second listing, so no byte of that listing or of the watch is discarded. The second listing now follows the first by at least 1 s, so an immediate repetition is no longer exercised. |
