@@ -764,3 +764,5 @@ No seed ends in an excused stall, and `settle` and `recover` get nothing from th
 | Test | Change | Verdict of a model-run second reader |
 |---|---|---|
 | `TestClient/UnchangedValueIsNotTransferred` | It begins to count once the first listing's replies have ended (a653a0e9). | Accepted by reading, as strict: the limit and the value are the same, and the last reset precedes the second listing, so no byte of that listing or of the watch is discarded. The second listing now follows the first by at least 1 s, so an immediate repetition is no longer exercised. |
+
+Commit 422445de overwrote `stalled_seeds_test.go` by mistake, which removed `TestUndecidedRecordsAreReportedSoonDespiteASilentMember` and `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` from the run at b48a9f64. That file is again identical to the one of 451e203b.
