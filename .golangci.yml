@@ -6,11 +6,11 @@ linters:
     forbidigo:
       forbid:
         - pattern: ^context\.Cause$
-          msg: use ctx.Err(), because a cause may wrap another call's outcome; see internal/sentinel
+          msg: use ctx.Err(), because a cause may wrap another call's outcome; see internal/util/sentinel
   exclusions:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path: ^(cmd|comparison|test|internal/(admin|devcluster|harness))/
+        path: ^(cmd|comparison|test|internal/(admin|clinical|devcluster|harness))/
 formatters:
   enable: [gofmt, goimports]

@@ -17,9 +17,9 @@ import (
 	"go.uber.org/goleak"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

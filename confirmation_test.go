@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/network"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // The client has its cookies but no confirmation, as after a reboot.

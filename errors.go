@@ -2,11 +2,11 @@ package maskstore
 
 import (
 	"pickett.example/maskstore/internal/history"
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/records/jsonpatch"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // Size limits, in bytes.

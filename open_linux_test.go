@@ -11,8 +11,8 @@ import (
 	"go.uber.org/goleak"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestOpenEndsWithItsContextWhileTheStateDirectoryIsBlocked(t *testing.T) {

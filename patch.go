@@ -3,8 +3,8 @@ package maskstore
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/jsonpatch"
 )
 
 // MaxPatchOperations limits the operations of one patch.

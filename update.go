@@ -3,9 +3,9 @@ package maskstore
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // Update atomically replaces the record's value with the result of change, and returns the new record.

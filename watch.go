@@ -5,9 +5,9 @@ import (
 	"errors"
 	"iter"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // Watch yields the result of Get whenever the record's version has changed, including ErrNotFound for a deletion.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func startWatch(t *testing.T, client *maskstore.Client, key string, after maskstore.Version) func() (maskstore.Record, error, bool) {

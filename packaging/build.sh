@@ -108,7 +108,7 @@ for target in "${targets[@]}"; do
 	binary=$output_directory/maskstore_${version}_${os}_$architecture$(GOOS=$os go env GOEXE)
 	echo "building $binary"
 	CGO_ENABLED=0 GOOS=$os GOARCH=$architecture go build -trimpath -o "$binary" \
-		-ldflags "-s -w -X pickett.example/maskstore/internal/buildinfo.version=$version" ./cmd/maskstore
+		-ldflags "-s -w -X pickett.example/maskstore/internal/util/buildinfo.version=$version" ./cmd/maskstore
 	if [[ $os == linux ]]; then
 		build_deb "$binary" "$architecture"
 	fi

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func newServerCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/harness/simulation"
-	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/util/progress"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/backup"
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/fhirimport"
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/clinical/backup"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // bulkFlags are the flags that import, export and restore share.

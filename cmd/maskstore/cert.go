@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/provision"
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/provision"
-	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/util/progress"
 )
 
 const defaultBasePort = 7480

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/erasure"
-	"pickett.example/maskstore/internal/admin/fhirimport"
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/erasure"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/repair/daemon"
 )

@@ -9,8 +9,8 @@ import (
 	"pickett.example/maskstore/internal/admin/fleet"
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/util/progress"
 )
 
 func newFleetCommand() *cobra.Command {

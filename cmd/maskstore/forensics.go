@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/forensics"
 	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/forensics"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/pki"

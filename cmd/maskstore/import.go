@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/fhirimport"
-	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
-	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
+	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
+	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
 )
 
 var sourcePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)

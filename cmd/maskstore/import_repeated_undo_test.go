@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/fhirimport"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
 )
 
 // s1chart-6

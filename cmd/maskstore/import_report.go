@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/fhirimport"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
-	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
+	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
+	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
 )
 
 // maxListedConflictCount limits the conflicts in the report. The command import conflicts lists all.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/fhirimport"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
+	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 )
 
 func newImportConflictsCommand() *cobra.Command {

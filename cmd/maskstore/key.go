@@ -13,7 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func newKeyCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/listing"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/listing"
 	"pickett.example/maskstore/internal/records"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/buildinfo"
+	"pickett.example/maskstore/internal/util/buildinfo"
 )
 
 func main() { os.Exit(runRootCommand()) }

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 )
 
 // 0.6 access-6

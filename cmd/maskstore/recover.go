@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/erasure"
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/cluster/distribution"
 )
 

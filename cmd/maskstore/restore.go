@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/backup"
-	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/clinical/backup"
+	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/config"
 )
 

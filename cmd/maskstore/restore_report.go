@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/backup"
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/fhirimport/spill"
+	"pickett.example/maskstore/internal/clinical/backup"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/util/spill"
 )
 
 // maxDifferenceBytes bounds the memory of the list of a dry run.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/commandlock"
-	"pickett.example/maskstore/internal/admin/fhirimport"
-	"pickett.example/maskstore/internal/admin/forensics"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/commandlock"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
+	"pickett.example/maskstore/internal/clinical/forensics"
 	"pickett.example/maskstore/internal/records"
 )
 

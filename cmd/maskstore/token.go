@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/token"
+	"pickett.example/maskstore/internal/gateway/token"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // maxBootTimeChange is how far the wall clock may move against the uptime while a saved confirmation counts.

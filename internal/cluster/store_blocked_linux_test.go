@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster/revocation"
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // installDuringSave installs update in memory while save is blocked in the read of a FIFO, and returns the error of save.

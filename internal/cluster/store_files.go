@@ -16,9 +16,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/cluster/signing"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // The files in a store's directory. Each is replaced atomically, so only writers take the lock.

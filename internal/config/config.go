@@ -8,8 +8,8 @@ import (
 	"fmt"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // Host is the part of every configuration that identifies a host and its cluster.

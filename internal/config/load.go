@@ -13,7 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/tomlfile"
+	"pickett.example/maskstore/internal/util/tomlfile"
 )
 
 const defaultStateDirectory = "state"

@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/util/clock"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 const (

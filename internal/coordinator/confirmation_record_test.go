@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // The caller's variable belongs to a pooled operation, which the next call overwrites.

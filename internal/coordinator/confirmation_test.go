@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 func TestPollsRotateThroughTheSitesAndAMajorityConfirms(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const probeRoundTrip = 300 * time.Millisecond

@@ -15,11 +15,11 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
 	transportclient "pickett.example/maskstore/internal/transport/client"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // closeTimeout bounds how long Close waits for queued requests to be written.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // askServer starts the exchange whose answer counts for server.

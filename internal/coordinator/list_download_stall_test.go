@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // s3spool-1: downloads share the client's link, so all sites' copies may not fit in the time that the stalled one has left.

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/corelock"
+	"pickett.example/maskstore/internal/testutil/corelock"
 )
 
 func TestMain(m *testing.M) {

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

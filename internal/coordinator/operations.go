@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/util/clock"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 type traceKey struct{}

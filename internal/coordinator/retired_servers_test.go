@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/knownbug"
+	"pickett.example/maskstore/internal/testutil/slowtest"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 var (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // A map is trusted for confirmationLifetime after it was current, because its retired servers count toward b that long.

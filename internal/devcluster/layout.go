@@ -11,9 +11,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"pickett.example/maskstore/internal/admin/provision"
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/tomlfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
+	"pickett.example/maskstore/internal/util/tomlfile"
 )
 
 const (

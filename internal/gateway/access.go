@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/token"
+	"pickett.example/maskstore/internal/gateway/token"
 )
 
 // authenticate returns the token in the Authorization header of request.

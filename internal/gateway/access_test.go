@@ -16,7 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/token"
+	"pickett.example/maskstore/internal/gateway/token"
 )
 
 // addToken returns the value of the Authorization header for a new token.

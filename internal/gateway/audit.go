@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/audit"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/gateway/audit"
 )
 
 // auditDirectorySuffix turns an audit_log_file that is not a pipe into the name of the audit directory.

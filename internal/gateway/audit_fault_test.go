@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestBlockedAuditDiskRefusesRequestsInTime(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/audit"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/gateway/audit"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // auditFile applies the syncAuditFile of a fixture.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"pickett.example/maskstore/internal/chart"
+	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/records"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"pickett.example/maskstore/internal/admin/commandlock"
-	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/clinical/commandlock"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

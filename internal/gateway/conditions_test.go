@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 const conditionalPath = recordsPrefix + "key"

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/connectionlimit"
+	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
 const (

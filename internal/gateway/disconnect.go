@@ -4,8 +4,8 @@ import (
 	"syscall"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/hangup"
+	"pickett.example/maskstore/internal/util/clock"
+	"pickett.example/maskstore/internal/util/hangup"
 )
 
 // checkConnection refuses a write whose caller has closed the connection, because a proxy may have repeated it on

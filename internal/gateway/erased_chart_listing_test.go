@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/stateformat"
+	"pickett.example/maskstore/internal/records/erasurelist"
+	"pickett.example/maskstore/internal/records/stateformat"
 )
 
 // neverWrittenStore gives an unwritten key the version that records.Store gives it.

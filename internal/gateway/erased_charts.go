@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/stateformat"
+	"pickett.example/maskstore/internal/records/erasurelist"
+	"pickett.example/maskstore/internal/records/stateformat"
 )
 
 // erasureCache has the last version of the list of erasures that a request has decoded.

@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"testing"
 
-	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/stateformat"
+	"pickett.example/maskstore/internal/records/erasurelist"
+	"pickett.example/maskstore/internal/records/stateformat"
 )
 
 // s2ops-8: the Patient has no list types, as after a blind write of release 0.6.0.

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/admin/fhirimport"
-	"pickett.example/maskstore/internal/chart"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/clinical/chart"
+	"pickett.example/maskstore/internal/clinical/fhirapi"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // This file connects package fhirapi to the store. fhir_http.go has the API's headers and errors.

@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pickett.example/maskstore/internal/chart"
-	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/clinical/chart"
+	"pickett.example/maskstore/internal/clinical/fhirapi"
 )
 
 // fhirProblems has the problem for each kind of error of package fhirapi.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/clinical/fhirapi"
 )
 
 const fhirPattern = fhirPrefix + "{path}"

@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/fhirapi"
+	"pickett.example/maskstore/internal/clinical/fhirapi"
 	"pickett.example/maskstore/internal/gateway/limits"
 )
 

@@ -22,12 +22,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/audit"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/gateway/audit"
 	"pickett.example/maskstore/internal/gateway/limits"
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/jsonpatch"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/audit"
-	"pickett.example/maskstore/internal/connectionlimit"
+	"pickett.example/maskstore/internal/gateway/audit"
 	"pickett.example/maskstore/internal/gateway/limits"
+	"pickett.example/maskstore/internal/gateway/token"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/token"
+	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
 type handler struct {

@@ -5,7 +5,7 @@ import (
 	"path"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 func TestKeyThatAProxyNormalizedIsNotAbsent(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/gateway/limits"
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/jsonpatch"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // This file says how much memory each operation reserves, and how long a request waits for it.

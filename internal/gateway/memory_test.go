@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/gateway/limits"
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
+	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
 var largeValue = strings.Repeat("x", maskstore.MaxValueBytes)

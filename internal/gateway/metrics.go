@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/audit"
+	"pickett.example/maskstore/internal/gateway/audit"
 	"pickett.example/maskstore/internal/gateway/limits"
-	"pickett.example/maskstore/internal/token"
+	"pickett.example/maskstore/internal/gateway/token"
 )
 
 // metrics has labels only from fixed sets, never from a request.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/audit"
+	"pickett.example/maskstore/internal/gateway/audit"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
 )

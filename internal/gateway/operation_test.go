@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // newCutFixture returns a gateway on whose cluster the key "cut" has no quorum, and any other takes operationDuration.

@@ -5,7 +5,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/gateway/limits"
-	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/records/jsonpatch"
 )
 
 const patchMediaType = "application/json-patch+json"

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/audit"
+	"pickett.example/maskstore/internal/gateway/audit"
 	"pickett.example/maskstore/internal/records"
 )
 

@@ -13,14 +13,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/audit"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/gateway/audit"
 	"pickett.example/maskstore/internal/gateway/limits"
+	"pickett.example/maskstore/internal/gateway/token"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/reload"
-	"pickett.example/maskstore/internal/token"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/util/reload"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // write is a PUT, a PATCH, a DELETE, or a write of the FHIR API.

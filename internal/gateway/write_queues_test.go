@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const turnDuration = 250 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // ErrNoArchive means that every listed repair agent has answered, and none has an archive.

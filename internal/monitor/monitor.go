@@ -15,8 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"pickett.example/maskstore/internal/buildinfo"
-	"pickett.example/maskstore/internal/connectionlimit"
+	"pickett.example/maskstore/internal/util/buildinfo"
+	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
 const (

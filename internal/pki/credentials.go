@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/reload"
+	"pickett.example/maskstore/internal/util/reload"
 )
 
 const expiryWarningInterval = 24 * time.Hour

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // PrivateKey returns the key of the current certificate.

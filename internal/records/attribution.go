@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // MaxActorBytes lets an actor and a certificate's ID share the 255 bytes of an announced patch's writer.

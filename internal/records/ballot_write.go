@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/proposer"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/jsonpatch"
 )
 
 // maxBatchDuration bounds how long a writer applies the patches of others. The rest wait for a later write.

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/records/jsonpatch"
 )
 
 // 0.6 listed-46. The clock is that of synctest, so the counts are exact.

@@ -3,9 +3,9 @@ package records
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // This file has the writes of import and restore, which set WriteRequest.IsBulk.

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // environment is the proposer.Environment of one call on a real cluster.

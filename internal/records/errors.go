@@ -3,9 +3,9 @@ package records
 import (
 	"fmt"
 
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/records/jsonpatch"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 var (

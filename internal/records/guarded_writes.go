@@ -3,8 +3,8 @@ package records
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // This file has the writes of bulk commands with a WriteRequest.Guard.

@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // The limits of HistoryRequest.Limit.

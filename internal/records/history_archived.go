@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // archivedPageSize is the number of versions that ListArchivedVersions requests at a time.

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"sync"
 
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/stateformat"
+	"pickett.example/maskstore/internal/records/erasurelist"
+	"pickett.example/maskstore/internal/records/provenance"
+	"pickett.example/maskstore/internal/records/stateformat"
 )
 
 // This file keeps a chart's history from showing a patient who has left that chart (journal/departures.md).

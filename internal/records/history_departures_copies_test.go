@@ -4,11 +4,11 @@ import (
 	"errors"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/erasurelist"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // s4ops-8: after a recovery in epoch 3, settle has chosen the list from before the departure, and a restore's fence has committed that choice.

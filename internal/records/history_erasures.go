@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync"
 
-	"pickett.example/maskstore/internal/erasurelist"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/stateformat"
+	"pickett.example/maskstore/internal/records/erasurelist"
+	"pickett.example/maskstore/internal/records/stateformat"
 )
 
 // This file keeps an archive that has missed an erasure from serving the erased values (journal/erasure-digest.md).

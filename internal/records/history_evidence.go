@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // This file draws every conclusion of a History. Missing evidence may make a result uncertain or incomplete,

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/history"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // listHistoryCounters reads all pages of a record whose recovery has had the epoch 2.

@@ -3,9 +3,9 @@ package records
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func TestOnlyAVersionThatNoMemberKeptIsReplaced(t *testing.T) {

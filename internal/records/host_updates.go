@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/hostupdate"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/hostupdate"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // hostUpdateInterval is the mean time between two reads of this host's update.

@@ -3,7 +3,7 @@ package records
 import (
 	"fmt"
 
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // ErrIncomplete is maskstore.ErrIncomplete.

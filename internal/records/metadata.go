@@ -5,9 +5,9 @@ import (
 	"context"
 	"sync"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // Metadata describes one version of a record. All of it but Version is encrypted

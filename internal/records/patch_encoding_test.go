@@ -3,7 +3,7 @@ package records
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/records/jsonpatch"
 )
 
 func TestTruncatedAnnouncementIsRefused(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"strings"
 
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/jsonpatch"
 )
 
 // An edit keeps the record's provenance, from which a later import learns what the edit changed. A write whose

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // ReservedKeyPrefix begins the key of every record that import and restore keep for themselves.

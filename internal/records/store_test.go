@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

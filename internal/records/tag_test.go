@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func TestUpdateTags(t *testing.T) {

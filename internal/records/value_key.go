@@ -3,8 +3,8 @@ package records
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // CheckValueKey returns the error that every write has while the keyring lacks the cluster's active value key.

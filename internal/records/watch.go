@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // This file has the rules that the watches of the Go client and of the gateway share.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/jsonpatch"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // Write executes request. The result has the new version, and for an Update also the stored plaintext. Its version

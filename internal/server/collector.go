@@ -6,7 +6,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

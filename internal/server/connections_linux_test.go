@@ -15,11 +15,11 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/harness/timer"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // These benchmarks measure one server process, with this process as its clients. Run them with -benchtime 1x.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 	"pickett.example/maskstore/internal/transport/datagram"
 )

@@ -13,16 +13,16 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 	transportclient "pickett.example/maskstore/internal/transport/client"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const testTimeout = 60 * time.Second

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/replica"
-	"pickett.example/maskstore/internal/threadsleep"
+	"pickett.example/maskstore/internal/util/clock"
+	"pickett.example/maskstore/internal/util/threadsleep"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const metricPrefix = "maskstore_server_"

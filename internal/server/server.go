@@ -17,8 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"pickett.example/maskstore/internal/buildinfo"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/history/journal"
 	"pickett.example/maskstore/internal/monitor"
@@ -29,6 +27,8 @@ import (
 	"pickett.example/maskstore/internal/transport/datagram"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 	"pickett.example/maskstore/internal/transport/spool"
+	"pickett.example/maskstore/internal/util/buildinfo"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.

@@ -15,9 +15,9 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
-	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
+	"pickett.example/maskstore/internal/testutil/slowtest"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 func TestValueSurvivesRestartAndClientsWaitForActivation(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/storage"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

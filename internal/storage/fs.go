@@ -11,7 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // FS is one directory. Create, Rename and Remove are durable only after SyncDirectory.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/storage"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // A server that was off during an erasure releases the value only in its catch-up, after the log's first check.

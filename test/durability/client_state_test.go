@@ -13,9 +13,9 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // The ward's bundle has the first map, and no revocation list.

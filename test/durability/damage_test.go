@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 func (f *fixture) putRecords(prefix string, recordCount int) {

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 func (f *fixture) runCommand(arguments ...string) {

@@ -15,7 +15,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // The record is a JSON array. Each write adds an entry of its own, so no two writes store the same value.

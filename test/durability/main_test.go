@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/corelock"
 )
 
 func TestMain(m *testing.M) {

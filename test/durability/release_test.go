@@ -3,7 +3,7 @@ package durability
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // release names the output of testdata/create-NAME.sh, and the commit that wrote it.

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // upgradeLoad edits one record through a gateway and commands of an earlier release, and later also with this release.

@@ -20,9 +20,9 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // extractArchive returns the directory of the unchanged files, and their paths.

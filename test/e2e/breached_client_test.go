@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/forensics"
+	"pickett.example/maskstore/internal/clinical/forensics"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // findCertificate returns the path of the certificate in a daemon's bundle.

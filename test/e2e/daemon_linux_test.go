@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // attachOutput gives command an output, and returns a function that breaks it after the start, or nil.

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // undoMisfiledCondition imports south's patient into the chart 3, undoes that, and returns the misfiled version.

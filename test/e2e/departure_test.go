@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/clinical/bulk"
 )
 
 // 0.6 user-3, user-4

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // 0.6 archive-8

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func hasOpenFileIn(process *os.Process, directory string) bool {

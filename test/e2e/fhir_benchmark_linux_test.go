@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/rawjson"
+	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/util/rawjson"
 )
 
 // benchmarkPrescription has the shape and the size of a prescription in a US Core export.

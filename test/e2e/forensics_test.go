@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/forensics"
+	"pickett.example/maskstore/internal/clinical/forensics"
 )
 
 func decodeOutput[T any](t *testing.T, output result) (decoded T) {

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestGatewayIsLiveAndNotReadyWhileItFinishesRequests(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
 const maxGatewayMemoryBytes = 512 << 20

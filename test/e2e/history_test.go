@@ -20,12 +20,12 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/admin/inventory"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 

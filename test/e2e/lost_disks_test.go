@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/recovery"
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/clinical/bulk/bulktest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // requireSuspended requires that no interface answers for key.

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

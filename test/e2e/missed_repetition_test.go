@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // returnErasedNote leaves the partitions suspended, with an erased value that the recovery has returned.

@@ -6,14 +6,14 @@ import (
 	"slices"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/forensics"
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/clinical/forensics"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/hostupdate"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/records/hostupdate"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/knownbug"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // startModifiedClient returns a cluster with b=1, and a workstation with the ID "stolen" that sends its own requests.

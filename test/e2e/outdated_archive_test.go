@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/history"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // eraseWithoutFirstVolume runs the command while the first archive has an empty directory, and stops the second archive.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // 0.6 listed-21. It is not parallel, because the patches have the gateway's default timeout.

@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestHealthyCluster(t *testing.T) {

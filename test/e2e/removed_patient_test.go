@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/rawjson"
+	"pickett.example/maskstore/internal/util/rawjson"
 )
 
 // responseChecker sends a request to the FHIR API, checks the response, and returns its body.

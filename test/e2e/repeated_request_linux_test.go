@@ -15,8 +15,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // A proxy closes its connection to a paused gateway, and repeats the request on another.

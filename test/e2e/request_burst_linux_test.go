@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestRepeatedRequestsKeepTheirStatusAfterABurst(t *testing.T) {

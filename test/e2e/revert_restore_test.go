@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // s3ops-1

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // editedCluster is a cluster with all three interfaces.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestCommandDoesNotWaitForALockedStateDirectory(t *testing.T) {

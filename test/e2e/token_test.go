@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestScopedTokenWorksUntilItIsRevoked(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/backup/archive"
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/clinical/backup/archive"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func TestOlderBackupEndsNoSuspensionAfterUnappliedDeletions(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/hostupdate"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/hostupdate"
 )
 
 // protocolClient runs single rounds of the protocol with a client's certificate.

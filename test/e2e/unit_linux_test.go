@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestSandboxFollowsThePackagedUnit(t *testing.T) {

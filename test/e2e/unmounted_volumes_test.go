@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 var activePartitionsPattern = regexp.MustCompile(`maskstore_server_partitions\{state="active"\} [1-9]`)

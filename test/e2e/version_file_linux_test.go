@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestUsageErrorEmptiesTheVersionFile(t *testing.T) {

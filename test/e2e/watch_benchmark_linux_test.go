@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/chart"
-	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // pollFixture reaches one cluster through Go and through its gateway.

@@ -14,10 +14,10 @@ import (
 	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/hostupdate"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/hostupdate"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"pickett.example/maskstore/internal/admin/issued"
 	"pickett.example/maskstore/internal/cluster/signing"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/hostupdate"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/hostupdate"
 )
 
 // This file lists the keys of all published records, because a restored administrator's directory lacks the later hosts.

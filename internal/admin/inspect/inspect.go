@@ -12,10 +12,10 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // memberTimeout keeps a silent member from delaying the report for the caller's whole timeout.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func TestVerdicts(t *testing.T) {

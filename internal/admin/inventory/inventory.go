@@ -12,8 +12,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"pickett.example/maskstore/internal/admin/csvtable"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/util/csvtable"
 )
 
 const maxFileBytes = 8 << 20

@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
 
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // bucketName has the index's format version. Another version's bucket is ignored.

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // A server deletes the records outside its groups only when it installs a map, and no deletion or erasure reaches them.

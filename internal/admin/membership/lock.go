@@ -6,8 +6,8 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // LockChanges takes the membership lock in the administrator's state directory, without waiting.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/util/progress"
 )
 
 // stallInterval is how long a phase may make no progress before a ProgressPrinter says what it waits for.

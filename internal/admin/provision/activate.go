@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"time"
 
-	"pickett.example/maskstore/internal/atomicfile"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/atomicfile"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const activationRetryInterval = 100 * time.Millisecond

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/knownbug"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func TestCopyingTheBundlesAgainLosesNoRecord(t *testing.T) {

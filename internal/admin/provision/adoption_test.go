@@ -6,8 +6,8 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func TestValueDecidedUnderTheFormerKeyIsCompleted(t *testing.T) {

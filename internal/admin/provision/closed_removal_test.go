@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // s3erase-2: another directory has published the closing epoch, and has failed before the revocation of the site's name and servers.

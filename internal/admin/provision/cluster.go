@@ -21,11 +21,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/admin/inventory"
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // Paths in a cluster directory.

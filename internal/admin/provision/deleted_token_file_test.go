@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/token"
+	"pickett.example/maskstore/internal/gateway/token"
 )
 
 // s4gate-1

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // InstallBundle copies the files of the bundle in source that destination lacks. A file that exists

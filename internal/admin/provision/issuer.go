@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/issued"
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // revokeServerKey revokes the certificate with which server runs, and returns that certificate.

@@ -14,10 +14,10 @@ import (
 
 	"pickett.example/maskstore/internal/admin/inventory"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // startWithSpareSites starts eight servers with groups of six.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/issued"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // PreparePublication returns the secrets, and the latest certificate of each client that is neither revoked nor expired.

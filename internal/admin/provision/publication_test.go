@@ -14,12 +14,12 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/admin/fleet"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 var workstationCount = flag.Int("workstations", 5, "size of the fleet in TestFleetGetsRenewalsAndKeysWithoutAFailedCall")

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // drawHostCommand returns a command that certifies a new host, and that drawCommand never returns.

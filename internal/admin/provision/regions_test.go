@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // editRecords requires that each of 200 records has the value of the previous round, and replaces it.

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // createHostWithRole returns a client's configuration whose certificate has the given ID and role.

@@ -10,7 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // newHostEntries returns the entries of the workstations from firstIndex up to endIndex, which were revoked by ID at different times.

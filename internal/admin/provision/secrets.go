@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // UpdateSecrets applies change to the administrator's secrets file, if checkSecrets accepts it.

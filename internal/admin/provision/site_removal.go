@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/issued"
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // A site's servers work until a membership change ends, so their revocation follows the change. The map then

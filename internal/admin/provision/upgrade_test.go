@@ -10,7 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 func openPreviousDirectory(t *testing.T) fixture {

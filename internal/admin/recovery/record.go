@@ -1,6 +1,6 @@
 package recovery
 
-import "pickett.example/maskstore/internal/envelope"
+import "pickett.example/maskstore/internal/records/envelope"
 
 // Record is a RecoveredRecord with its key, and without its value.
 type Record struct {

@@ -3,9 +3,9 @@ package recovery
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // choiceVersions has the version of a blind choice, and that of a choice in the candidate's chain.

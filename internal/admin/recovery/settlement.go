@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/provenance"
 	"pickett.example/maskstore/internal/repair/remote"
 )
 

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 func TestChoiceKeepsTheCandidatesProvenance(t *testing.T) {

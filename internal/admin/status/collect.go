@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/domainloss"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
@@ -17,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/detection"
 	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // agentRetryDelays give an agent time for its next poll before the report says that it does not reach a server.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"pickett.example/maskstore/internal/admin/commandlock"
+	"pickett.example/maskstore/internal/clinical/commandlock"
 	"pickett.example/maskstore/internal/records"
 )
 

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/commandlock"
 	"pickett.example/maskstore/internal/admin/domainloss"
+	"pickett.example/maskstore/internal/clinical/commandlock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // Publisher exchanges the administrator's revocation list with many servers at once. They share the administrator's link,

@@ -3,7 +3,7 @@ package engine
 import (
 	"time"
 
-	"pickett.example/maskstore/internal/prefetch"
+	"pickett.example/maskstore/internal/util/prefetch"
 )
 
 // This file starts a client's concurrent jobs together, so that each server gets one write system

@@ -7,7 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // measureP99 returns the simulated read latency of callers that each pause for interval between reads.

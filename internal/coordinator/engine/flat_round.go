@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // This file lets a job wait for its first round without a register operation. See journal/flat-first-round.md.

@@ -3,7 +3,7 @@ package engine
 import (
 	"time"
 
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // foreignDelayMeter estimates the queueing that other clients cause, from the first read of each batch to finish.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func TestCallersBehindAFIFOQueueKeepMostOfThePeak(t *testing.T) {

@@ -1,6 +1,6 @@
 package engine
 
-import "pickett.example/maskstore/internal/prefetch"
+import "pickett.example/maskstore/internal/util/prefetch"
 
 // heldReplyBytes covers the frame of a usual reply without its value.
 const heldReplyBytes = 192

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // This file bounds the memory that no caller has reserved, with one budget for the whole client. Running operations

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // ballotFixture has a floor, and one pending version with a table, which the server has stored while it was honest.

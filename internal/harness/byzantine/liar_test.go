@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
 	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // pollInterval is the time between two reads of the behavior file, and between two bytes of a slow reply.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/harness/demo"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

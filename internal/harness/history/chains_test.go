@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func newPutIf(expected, found, value ValueID, call, end time.Duration) Operation {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // BytesPerMegabit converts the unit of scenario files.

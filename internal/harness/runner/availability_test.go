@@ -3,7 +3,7 @@ package runner
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func TestGatewayAndGoClientsShareOneHistoryAcrossAPowerOff(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
@@ -21,6 +20,7 @@ import (
 	"pickett.example/maskstore/internal/harness/timer"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // maxConcurrentCrashCount bounds the partial writes in progress.

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/report"
 	"pickett.example/maskstore/internal/harness/scenario"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // TestDistributedRun uses two load machines with two processes each, and one injector.

@@ -13,11 +13,11 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/network"
 	"pickett.example/maskstore/internal/harness/scenario"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // experiment is a scenario bound to a cluster. Every process of a run derives the same one.

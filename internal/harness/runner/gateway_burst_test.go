@@ -18,9 +18,9 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/gateway"
 	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 const burstToken = "0123456789abcdef0123"

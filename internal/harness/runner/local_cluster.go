@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/scenario"
 	"pickett.example/maskstore/internal/harness/usage"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // The names of the process groups in the usage report.

@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/scenario"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/harness/report"
 	"pickett.example/maskstore/internal/harness/scenario"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/corelock"
 )
 
 func TestMain(m *testing.M) {

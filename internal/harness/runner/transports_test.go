@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/report"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 func requireBothTransports(t *testing.T, r *report.Report) {

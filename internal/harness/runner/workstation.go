@@ -15,13 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/timer"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // loadAuthority reads the key that an admin.toml names.

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/timer"
@@ -22,6 +21,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/udp"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

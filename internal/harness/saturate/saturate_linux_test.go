@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/corelock"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/corelock"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func TestMain(m *testing.M) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"pickett.example/maskstore/internal/tomlfile"
+	"pickett.example/maskstore/internal/util/tomlfile"
 )
 
 // loadWithOverrides returns the scenario file with each "path=value" applied. A path

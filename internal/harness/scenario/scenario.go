@@ -11,7 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
-	"pickett.example/maskstore/internal/tomlfile"
+	"pickett.example/maskstore/internal/util/tomlfile"
 )
 
 // Scenario is a scenario file. docs/harness.md documents the fields.

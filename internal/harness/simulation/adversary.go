@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/sketch"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // strategy is how the Byzantine servers answer. The adaptive strategies see every server's state

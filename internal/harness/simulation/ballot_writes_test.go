@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // countWriteRounds returns the number of rounds in which the write that start begins contacts a correct member.

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // A change of the protocol gives these seeds other schedules, so a pass then shows no fix.

@@ -8,10 +8,10 @@ import (
 
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // changeTimeout covers several steps that each wait for a stalled member.

@@ -5,14 +5,14 @@ import (
 	"log/slog"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // This file gives a host's production engine a simulated clock and network.

@@ -11,10 +11,10 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 

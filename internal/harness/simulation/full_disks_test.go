@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 const refusedValueBytes = 2000

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // These tests run short versions of the hotWorkloads. Their times are simulated, so they do not depend on the machine.

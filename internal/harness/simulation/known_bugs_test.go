@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 func TestSmallestGroupDecidesEveryRecordWithAWriteQuorum(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"testing"
 
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func TestSeedsWithLargeChangesKeepThePromises(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 var loadSeedCount = flag.Int("load-seeds", 3, "the number of seeds of each case of TestTroubleDoesNotMultiplyTheLoad")

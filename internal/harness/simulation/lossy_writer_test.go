@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // startMixedWriters has callerCount callers of w write r without a pause. It returns the seconds that their calls have taken so far.

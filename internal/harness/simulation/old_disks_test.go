@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 func takeSnapshots(servers ...*server) {

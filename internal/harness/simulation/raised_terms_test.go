@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // newSeveralGroupsScript replaces four of 14 disks, of which it keeps snapshots, and stops all servers.

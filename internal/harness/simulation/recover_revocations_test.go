@@ -14,9 +14,9 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // lostListScript has a revocation that only the survivors of a group still have.

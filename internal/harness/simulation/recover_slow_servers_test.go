@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/recovery"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // The replies arrive after the grace period of a map exchange, and within the timeout of a request.

@@ -10,11 +10,11 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // newLostRecordScript returns after a recovery from which only one server's auxiliary register shows that the record existed.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // overload is what other load does to each request of a repair agent.

@@ -11,11 +11,11 @@ import (
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/repair/agent"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // unmergeableEntryCount entries make two lists exceed the size of a union.

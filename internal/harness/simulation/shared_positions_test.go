@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // In these scripts, the agent that runs when old disks return has not itself seen the later positions.

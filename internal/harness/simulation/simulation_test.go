@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/corelock"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/corelock"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 const (

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/task"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/knownbug"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // addBottleneck passes the messages that match through one queue of the given rate.

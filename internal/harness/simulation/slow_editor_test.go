@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // checkEditBesideSteadyEditors gives one editor a link of megabitsPerSecond, and a value of 12,000 bytes.

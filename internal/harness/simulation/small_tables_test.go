@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/proposer"
 	"pickett.example/maskstore/internal/protocol/requesttable"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func TestSeedsWithSmallRequestTablesKeepThePromises(t *testing.T) {

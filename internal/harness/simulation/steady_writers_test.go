@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // A list of one version is full until the previous writer's Commit arrives, so each edit takes a further round trip.

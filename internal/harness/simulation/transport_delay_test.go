@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // runWriters has callerCount callers write one after another for duration, and returns the longest write's seconds.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 func newWorkstationScript(t *testing.T, layout topology) *loadScript {

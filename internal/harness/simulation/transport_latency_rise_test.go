@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // Each round's first requests time out after 1 s, before their replies arrive.

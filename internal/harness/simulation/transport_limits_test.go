@@ -9,7 +9,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 func (s *loadScript) countOpenConnections() (count int) {

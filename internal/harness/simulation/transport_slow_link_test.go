@@ -7,7 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // slowLinkCase is a value and a link whose queue holds queueTime of traffic.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // newReplacedSnapshotScript replaces the last replacedCount disks, and stops all servers. The returned file has the replacements,

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // In these scripts an agent without positions stands for one of release 0.6.0, which shares none.

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/history/journal"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // expireCommits ends the retention of the Commits that the archive has confirmed before a time.

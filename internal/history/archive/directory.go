@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 // pinnedDirectory is the vfs.FS of one database, which has no subdirectory. Pebble names its files by path, and a

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // This file runs a whole archive under load in virtual time.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/history"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // WB27: a journal has no time for a read.

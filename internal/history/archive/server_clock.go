@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // This file gives the archive the servers' time, because its gaps and reads are compared with the times of versions.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // steppedGroup is a testGroup whose first memberCount members had wrong clocks when they wrote their journals.

@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 var startTime = time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)

@@ -4,10 +4,10 @@ import (
 	"math"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // checkOvertakenPatch announces a patch without an ID, and gives it its turn after overtakingCount other requests.

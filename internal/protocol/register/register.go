@@ -20,7 +20,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/sentinel"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 var (

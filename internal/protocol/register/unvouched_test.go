@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 type exhaustedMemory struct{}

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // diskHistory is a directory with sealed segments and a head, and its state before each write.

@@ -12,8 +12,8 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 const firstSegmentName = "000000000001.segment"

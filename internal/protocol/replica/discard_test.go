@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // sealSegment fills the head with a live value of another record, so that compaction leaves the segment alone.

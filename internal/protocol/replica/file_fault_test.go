@@ -7,8 +7,8 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
 	"pickett.example/maskstore/internal/storage/memfs"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // listFileFaults returns every way in which the tests remove or replace the named files together.

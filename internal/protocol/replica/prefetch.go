@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"pickett.example/maskstore/internal/prefetch"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/prefetch"
 )
 
 // PrefetchRecords starts loading the index entries that the next requests will need. It changes nothing.

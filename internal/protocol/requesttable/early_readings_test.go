@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // earlyMemberCount is b+1. These members answer a Prepare before its writer pauses, and the others afterwards.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // isRefusedAfterMove restores requests under other secrets, and reports whether any new ID then has an outcome.

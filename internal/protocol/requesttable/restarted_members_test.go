@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // alignAfterRestart stores the table that fillTable builds, and aligns it after a day that ends with a restart of all members.

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/ownership"
 	"pickett.example/maskstore/internal/repair/scan"
 	"pickett.example/maskstore/internal/repair/task"
 	"pickett.example/maskstore/internal/repair/verdict"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

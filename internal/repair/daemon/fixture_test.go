@@ -11,15 +11,15 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
 	"pickett.example/maskstore/internal/repair/daemon"
+	"pickett.example/maskstore/internal/testutil/clustertest"
+	"pickett.example/maskstore/internal/testutil/corelock"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
 // restartServers calls changeDirectory for each server while all are stopped.

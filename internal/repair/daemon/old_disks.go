@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 const (

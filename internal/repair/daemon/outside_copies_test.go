@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 )
 
 // 0.6 cluster-2. The copy is one of a change that another directory, or an earlier release, has begun.

@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pickett.example/maskstore/internal/atomicfile"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/repair/positions"
+	"pickett.example/maskstore/internal/util/atomicfile"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/repair/daemon"
 	"pickett.example/maskstore/internal/repair/scan"
 	transportserver "pickett.example/maskstore/internal/transport/server"

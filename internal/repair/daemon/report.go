@@ -11,13 +11,13 @@ import (
 	"net/http"
 	"time"
 
-	"pickett.example/maskstore/internal/buildinfo"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/distribution"
-	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair/agent"
 	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/util/buildinfo"
+	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
 const (

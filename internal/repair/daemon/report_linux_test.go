@@ -8,7 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/connectionlimit"
+	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
 func TestAgentConfirmsTheMapToManyClientsThatConnectTogether(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/server"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )

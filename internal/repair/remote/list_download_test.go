@@ -9,10 +9,10 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/cluster/revocation"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/testutil/knownbug"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // countingNetwork counts the transfers of the servers' list. Each takes downloadTime, but the first stalledCount ones never end.

@@ -11,7 +11,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // Network is the part of coordinator.Coordinator that a LiveEnvironment uses.

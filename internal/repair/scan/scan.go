@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 	"pickett.example/maskstore/internal/repair/verdict"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // LiveRuntime is the Runtime of a real process. Each task is a goroutine that holds one mutex while it runs.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // This file implements rpc.RequestQueue. Datagrams need no part in it, because a route's window bounds them.

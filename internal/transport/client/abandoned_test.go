@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 

@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // Close has no deadline here, so a request fails with the handshake's timeout if Close waits for that.

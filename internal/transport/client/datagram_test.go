@@ -11,10 +11,10 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
+	"pickett.example/maskstore/internal/transport/rpc"
 	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // waitForServerClock completes a request, and waits until further ones carry a deadline.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 

@@ -5,14 +5,14 @@ import (
 	"net/netip"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/udp"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // Environment supplies a Client's time, randomness and network. No method blocks or calls the Client.

@@ -11,16 +11,16 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/testutil/corelock"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -15,11 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/atomicfile"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/transport/udp"
+	"pickett.example/maskstore/internal/util/atomicfile"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

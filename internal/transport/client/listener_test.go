@@ -10,7 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )

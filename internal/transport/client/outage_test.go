@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // simulator-4

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 func TestOversizedReplyIsRefusedBeforeItsTransfer(t *testing.T) {

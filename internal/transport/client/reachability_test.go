@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/udp"
 )
 

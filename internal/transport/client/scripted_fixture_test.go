@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/udp"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const scriptedRoundTrip = 10 * time.Millisecond

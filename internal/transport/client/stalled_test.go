@@ -6,9 +6,9 @@ import (
 	"net"
 	"testing"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
 	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 func TestPausedServersShareOneLimitOfUnsentBytes(t *testing.T) {

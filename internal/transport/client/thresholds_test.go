@@ -7,8 +7,8 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // Each of these tests fails without some timer or threshold. journal/client-thresholds.md says which.

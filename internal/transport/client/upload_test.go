@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // initialRetransmissionTimeout gives retransmissions 0.25, 0.75, 1.75, 3.75, 7.75 and 15.75 s after the last progress.

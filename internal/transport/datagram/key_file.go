@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/util/atomicfile"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/slowtest"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/udp"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

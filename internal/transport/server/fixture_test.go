@@ -11,11 +11,11 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/corelock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/corelock"
 	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const serverID = "server-1"

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 var otherClientCredentials = must(authority.NewCredentials(pki.Identity{ID: "client-2", Role: pki.RoleClient}))

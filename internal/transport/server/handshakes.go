@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -16,14 +16,14 @@ import (
 	"syscall"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/spool"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 	"pickett.example/maskstore/internal/transport/udp"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pickett.example/maskstore/internal/admission"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/admission"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/spool"
 	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // sendToStalledReader reports whether a new connection of role, which never writes its queue, gets a value of valueBytes.

@@ -3,8 +3,8 @@ package tlsconn
 import (
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/transport/spool"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // MaxUnchargedBytes keeps the frames of ordinary records from contending for Conn.TotalQueuedBytes.

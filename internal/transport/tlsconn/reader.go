@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // blockingReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 func TestOtherEndThatDoesNotReadTimesOut(t *testing.T) {

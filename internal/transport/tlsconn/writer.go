@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/prefetch"
-	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/transport/spool"
+	"pickett.example/maskstore/internal/util/prefetch"
 )
 
 const (

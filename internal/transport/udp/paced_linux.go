@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pickett.example/maskstore/internal/threadsleep"
+	"pickett.example/maskstore/internal/util/threadsleep"
 )
 
 // backlogBatchCount is the number of full batches in a row after which a goroutine starts a helper.

@@ -1,0 +1,230 @@
+// Package fhirapi presents the lists that import writes as the resources of a FHIR R4 server.
+//
+// It does no I/O. A parsed request names the list that it needs. The caller reads that record, passes it to ParseList,
+// and stores the value that a write returns. docs/fhir-api.md describes the API, and journal/fhir-api.md has the reasons.
+package fhirapi
+
+import (
+	"cmp"
+	"slices"
+
+	"pickett.example/maskstore/internal/clinical/chart"
+	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/util/rawjson"
+)
+
+// Record is the stored state of a list.
+type Record struct {
+	Value  []byte
+	Exists bool
+	// IsIncomplete means that import has marked the list, so a resource that it lacks may still exist.
+	IsIncomplete bool
+	// HasTag means that a Write with the Tag of the current one has changed the record within repetitionMinutes.
+	HasTag bool
+}
+
+// List is a parsed Record, whose value it aliases.
+type List struct {
+	name         ListName
+	isIncomplete bool
+	hasTag       bool
+	bundle       *fhir.Bundle
+	entries      []*entry // those that the API serves
+	// entriesByIdentity has several entries for one identity only if a client of the records has repeated it.
+	entriesByIdentity map[string][]*entry
+	entriesByName     map[fhir.Name][]*entry // see findEntriesByName
+	replacedVersions  []string               // see getVersionID
+	// medicationsByReference has each Medication by its served type and id.
+	medicationsByReference map[string]*entry
+}
+
+type entry struct {
+	stored       *fhir.Entry
+	members      rawjson.Object // of the stored resource
+	resourceType string
+	fullURL      string
+	id           string // as served
+	baseURL      string // see getBaseURL
+}
+
+func newEntry(stored *fhir.Entry) *entry {
+	members := rawjson.SplitObject(stored.GetResource())
+	return &entry{stored: stored, members: members, resourceType: members.GetString("resourceType"), fullURL: stored.GetFullURL()}
+}
+
+// getIdentity returns the text from which the served id derives.
+func (e *entry) getIdentity() string {
+	if e.fullURL != "" {
+		return e.fullURL
+	}
+	return string(e.getName())
+}
+
+// getName returns the type and the stored id. Like import, it names a resource without an id by its content.
+func (e *entry) getName() fhir.Name {
+	if id := e.members.GetString("id"); id != "" {
+		return fhir.Name(e.resourceType + "/" + id)
+	}
+	return e.stored.GetDescription().Name
+}
+
+// skippedTypes may be in another type's list without being served. Any other may be a misspelling, a container or a warning.
+var skippedTypes = slices.Concat(chart.ResourceTypes, []string{"Location", "Organization", "Practitioner", "PractitionerRole", "Substance"})
+
+// ParseList refuses a list with an entry that it cannot interpret, because a search would silently omit that entry.
+func ParseList(name ListName, record Record) (*List, error) {
+	bundle := fhir.NewBundle()
+	if record.Exists {
+		if bundle = fhir.ParseBundle(record.Value); bundle == nil {
+			return nil, newError(ErrInvalidList, "the record %s is not a FHIR Bundle in JSON", name.Key())
+		}
+	}
+	return newList(name, bundle, record)
+}
+
+// newList ignores record.Value.
+func newList(name ListName, bundle *fhir.Bundle, record Record) (*List, error) {
+	l := &List{name: name, isIncomplete: record.IsIncomplete, hasTag: record.HasTag, bundle: bundle, entriesByIdentity: map[string][]*entry{}}
+	for index, stored := range bundle.Entries {
+		e := newEntry(stored)
+		if !fhir.IsValidType(e.resourceType) {
+			return nil, newError(ErrInvalidList, "entry[%d] of the record %s has no resource with a resourceType", index, name.Key())
+		}
+		if e.resourceType == name.Type || e.resourceType == medicationType {
+			identity := e.getIdentity()
+			l.entries = append(l.entries, e)
+			l.entriesByIdentity[identity] = append(l.entriesByIdentity[identity], e)
+		} else if !slices.Contains(skippedTypes, e.resourceType) {
+			return nil, newError(ErrInvalidList, "entry[%d] of the record %s has the resourceType %s, expected %s",
+				index, name.Key(), e.resourceType, name.Type)
+		}
+	}
+	l.replacedVersions = keepLatestVersions(bundle.GetExtensionValues(replacedVersionsURL))
+	l.assignIDs()
+	l.medicationsByReference = map[string]*entry{}
+	for _, e := range l.entries {
+		if e.resourceType == medicationType {
+			l.medicationsByReference[medicationType+"/"+e.id] = e
+		}
+	}
+	return l, nil
+}
+
+func (l *List) assignIDs() {
+	for identity, entries := range l.entriesByIdentity {
+		if len(entries) == 1 {
+			entries[0].id = l.convertToID(entries[0].resourceType, identity)
+		} else {
+			l.assignDuplicateIDs(identity, entries)
+		}
+	}
+	if l.name.Type != patientType {
+		return
+	}
+	if patients := slices.DeleteFunc(slices.Clone(l.entries), func(e *entry) bool { return e.resourceType != patientType }); len(patients) > 0 {
+		l.entries = []*entry{l.combinePatients(patients)}
+	}
+}
+
+// ProvesPatient reports whether the list shows that its patient exists. If not, call chart.HasEntries for its PatientList.
+func (l *List) ProvesPatient() bool { return len(l.entries) > 0 || l.isIncomplete }
+
+// NeedsPatient reports whether only the chart's Patient can show that the list is complete, because it has neither
+// a mark nor an imported resource of its type.
+func (l *List) NeedsPatient() bool {
+	isProof := func(e *entry) bool {
+		return e.resourceType == l.name.Type && (e.resourceType == patientType || e.stored.HasSource())
+	}
+	return !l.isIncomplete && !slices.ContainsFunc(l.entries, isProof)
+}
+
+// ListSources returns the names of the sources that have a resource of the list's type in it.
+func (l *List) ListSources() (sources []string) {
+	for _, e := range l.entries {
+		if source := e.stored.GetSourceName(); e.resourceType == l.name.Type && source != "" && !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+// SetIncomplete has the effect of Record.IsIncomplete.
+func (l *List) SetIncomplete() { l.isIncomplete = true }
+
+// NewUnknownPatientError returns the error for a list whose patient nothing proves.
+func NewUnknownPatientError(name ListName) error {
+	return newError(ErrUnknownPatient, "the store has no Patient/%s, so it cannot say which %s resources that patient has",
+		name.PatientID, name.Type)
+}
+
+// Resource is a resource as the API serves it.
+type Resource struct {
+	Type, ID, VersionID string
+	JSON                []byte
+}
+
+// ReadResource returns the resource of target, whose list is l.
+func (l *List) ReadResource(target Target) (Resource, error) {
+	e, err := l.findEntry(target)
+	if err != nil {
+		return Resource{}, err
+	}
+	return l.renderResource(e), nil
+}
+
+// sharedTypes are those that the resources of a relative, such as a newborn or an insured child, commonly reference.
+// Such a reference has an id of the relative's chart, so the list's lack of that id does not prove the target's absence.
+var sharedTypes = []string{"Account", "Coverage", "Encounter", "EpisodeOfCare", "RelatedPerson"}
+
+func (l *List) findEntry(target Target) (*entry, error) {
+	for _, e := range l.entries {
+		if e.id == target.ID && e.resourceType == target.Type {
+			return e, nil
+		}
+	}
+	for identity, entries := range l.entriesByIdentity {
+		if len(entries) > 1 && l.convertToID(target.Type, identity) == target.ID {
+			return nil, newError(ErrInvalidList, "%d entries of the record %s are %.256q; a search returns an id for each",
+				len(entries), l.name.Key(), identity)
+		}
+	}
+	if l.isIncomplete {
+		return nil, newError(ErrIncompleteList, "%s/%s may be one of them", target.Type, target.ID)
+	}
+	if slices.Contains(sharedTypes, target.Type) {
+		return nil, newError(ErrNotInChart, "the chart of Patient/%s has no %s/%s; it was removed, or a reference names another patient's %[2]s",
+			l.name.PatientID, target.Type, target.ID)
+	}
+	return nil, newError(ErrNotFound, "the chart of Patient/%s has no %s/%s; the target of a reference may be in another chart",
+		l.name.PatientID, target.Type, target.ID)
+}
+
+func (l *List) renderResource(e *entry) Resource {
+	return Resource{Type: e.resourceType, ID: e.id, VersionID: l.getVersionID(e), JSON: l.appendResource(nil, e)}
+}
+
+// appendResource appends the stored resource with its served id, version and references. All other values keep their bytes.
+func (l *List) appendResource(text []byte, e *entry) []byte {
+	meta := rawjson.SplitObject(e.members.GetValue("meta"))
+	meta.SetValue("versionId", rawjson.QuoteString(l.getVersionID(e)))
+	text = meta.Append(appendStrings(text, `{"resourceType":"`, e.resourceType, `","id":"`, e.id, `","meta":`))
+	convert := func(reference string) string { return cmp.Or(l.convertToServed(e, reference), reference) }
+	for _, member := range e.members {
+		if !isHeaderMember(member.Name) {
+			member.Value = replaceReferences(member.Value, convert)
+			text = rawjson.Object{member}.AppendMembers(append(text, ','))
+		}
+	}
+	return append(text, '}')
+}
+
+func appendStrings(text []byte, parts ...string) []byte {
+	for _, part := range parts {
+		text = append(text, part...)
+	}
+	return text
+}
+
+func isHeaderMember(name string) bool {
+	return name == "resourceType" || name == "id" || name == "meta"
+}
