@@ -37,6 +37,7 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	next.ClearForkedMemberships()
 	for _, forked := range append([]*Map{m}, forks...) {
 		next.BallotEpoch = max(next.BallotEpoch, forked.BallotEpoch)
+		next.Release8Epoch = max(next.Release8Epoch, forked.Release8Epoch)
 		next.RegisterDeletionEpoch = max(next.RegisterDeletionEpoch, forked.RegisterDeletionEpoch)
 		if forked.BallotTime.After(next.BallotTime) {
 			next.BallotTime = forked.BallotTime

@@ -100,6 +100,9 @@ type Map struct {
 	BallotTime time.Time `json:"ballot_time,omitzero"`
 	// RegisterDeletionEpoch is the first epoch without the auxiliary registers from before BallotEpoch, or 0.
 	RegisterDeletionEpoch uint64 `json:"register_deletion_epoch,omitempty"`
+	// Release8Epoch is the first epoch in which the protocol rules of release 0.8.0 apply, or 0. It never changes once
+	// it is set. Like BallotEpoch, it locks out the programs that lack those rules.
+	Release8Epoch uint64 `json:"requires_release_0.8.0_since_epoch,omitempty"`
 	// Recovery is the document's extension line.
 	Recovery Recovery `json:"-"`
 
@@ -225,6 +228,10 @@ func (m *Map) IsActivated() bool { return m.Epoch > 0 }
 
 // UsesBallots reports whether records may be written under this map. It is false only before the end of an upgrade from 0.4.0.
 func (m *Map) UsesBallots() bool { return m.BallotEpoch != 0 }
+
+// RequiresRelease8 reports whether every program that names this map follows the protocol rules of release 0.8.0.
+// Otherwise programs of release 0.7.0 may share the cluster. "cluster finish-upgrade" makes it true.
+func (m *Map) RequiresRelease8() bool { return m.Release8Epoch != 0 }
 
 // HasFrozenLogs reports whether the cluster uses ballots, and may still have auxiliary registers from before them.
 func (m *Map) HasFrozenLogs() bool { return m.BallotEpoch > 1 && !m.HasDeletedRegisters() }

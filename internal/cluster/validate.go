@@ -132,17 +132,18 @@ func (m *Map) CheckSuccessor(next *Map) error {
 		return fmt.Errorf("map of epoch %d has activation ID %q, expected %q: the cluster was activated twice, and the two share no record",
 			next.Epoch, next.ActivationID, m.ActivationID)
 	}
-	return m.CheckKeepsBallots(next)
+	return m.CheckKeepsUpgrades(next)
 }
 
-// CheckKeepsBallots returns an error if next is a later map that undoes a step of the upgrade to ballots.
+// CheckKeepsUpgrades returns an error if next is a later map that undoes a step of an upgrade.
 // It would break every promise, or bring back the part of the deleted registers that is still in the logs.
-func (m *Map) CheckKeepsBallots(next *Map) error {
+func (m *Map) CheckKeepsUpgrades(next *Map) error {
 	endsBallots := m.UsesBallots() && !next.UsesBallots()
 	revivesRegisters := m.HasDeletedRegisters() && !next.HasDeletedRegisters()
-	if next.Epoch > m.Epoch && (endsBallots || revivesRegisters) {
+	admitsRelease7 := m.RequiresRelease8() && !next.RequiresRelease8()
+	if next.Epoch > m.Epoch && (endsBallots || revivesRegisters || admitsRelease7) {
 		return fmt.Errorf("map of epoch %d lacks the upgrade of epoch %d: an old copy of the administrator's directory has signed it",
-			next.Epoch, max(m.BallotEpoch, m.RegisterDeletionEpoch))
+			next.Epoch, max(m.BallotEpoch, m.RegisterDeletionEpoch, m.Release8Epoch))
 	}
 	return nil
 }

@@ -143,6 +143,7 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 		RecordIDCheck:  keyring.RecordIDCheck(),
 		ValueKeyID:     secrets.ActiveValueKey[:],
 		BallotEpoch:    1,
+		Release8Epoch:  1,
 		Servers:        inventory.GetServers(spec.Servers),
 	}, authority.Key())
 	if err != nil {

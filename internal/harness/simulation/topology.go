@@ -52,6 +52,7 @@ func (t topology) getInitialMap() *cluster.Map {
 	}
 	spec := cluster.Map{ClusterID: "simulation", Epoch: 1, Faults: t.faults, GroupSize: t.groupSize, PartitionCount: t.partitionCount}
 	spec.BallotEpoch = t.ballotEpoch
+	spec.Release8Epoch = t.ballotEpoch
 	for index := range t.serverCount {
 		spec.Servers = append(spec.Servers, t.describeServer(index))
 	}

@@ -120,7 +120,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	if next.Epoch <= current.Epoch {
 		return nil
 	}
-	if err := current.CheckKeepsBallots(next); err != nil {
+	if err := current.CheckKeepsUpgrades(next); err != nil {
 		return r.refuseMap(next, err)
 	}
 	change := newMapChange(r.options.ServerID, current, next)
