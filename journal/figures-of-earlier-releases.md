@@ -52,7 +52,7 @@ Times run from the start of the server, or of the command, until every partition
 | Bytes that the agents receive and send for each | 2,650 and 940 | 200 and 180 |
 | Clients' read p99, which is 3, 3 and 6 ms without a refill | 13, 18, 94 ms | 30, 30, 736 ms |
 
-The refill saturates those cores, and [does not yield to clients](../README.md#known-issues). At 500 operations/s, one run raised the read p99 from 1.5 to 9.7 ms for 22 s.
+The refill saturates those cores, and [does not yield to clients](../docs/known-issues.md). At 500 operations/s, one run raised the read p99 from 1.5 to 9.7 ms for 22 s.
 
 **Records of 2 KB**, with 24 servers at 12 sites and four agents.
 
@@ -101,7 +101,7 @@ the server with 300,000 records reached 232 and 243 MiB in two runs.
 In release 0.3.0, two campaigns of 1,000,000 seeds each found no violation: one by default from 70,000,000, and one with `--patches` from 72,000,000. The table has their totals.
 A seed of that release takes about 35 ms of CPU time in a process with `GOMAXPROCS=1` and `--workers 1`, which is the fastest way to run many.
 
-A seed can stall through the [known issue](../README.md#known-issues) KB19: three conditional writes of 128 KiB contend on links of 2 Mbit/s, and the last one is still sending its value when the 60 s end.
+A seed can stall through the [known issue](../docs/known-issues.md) KB19: three conditional writes of 128 KiB contend on links of 2 Mbit/s, and the last one is still sending its value when the 60 s end.
 [The journal](simulation-campaigns.md) has the commits, and what earlier campaigns found.
 
 | Count | Total |

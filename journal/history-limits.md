@@ -39,4 +39,4 @@ Release 0.6.0 documented several bugs as limits. This page says what has become 
 |---|---|
 | After its restart, an archive lists reads with the restart's time (WB27, a known issue) | A journal has no time for a read, which would add 8 bytes to each entry. The period is reported as a gap, and the listed time is never too early, so `audit --since` omits no such read. No proof is possible: with a time in each entry, the (b+1)th latest report would be between two correct ones wherever b+1 correct members have reported. That change of the wire format was not built. [An attempt without it](bugs/archive-dates-reads-by-its-restart.md) has failed. |
 | After lost disks, full pages of lost versions precede the current one (WB30, a known issue) | Pages continue by version, and the archive's keys have no generation. Each entry has its time. No proof is possible, because a Commit's epoch shows its generation. A cursor would need that generation beside the version, and an uncertain version has none. So only [each page by itself](bugs/history-lists-lost-versions-first.md) is reordered. |
-| Erasure finds no mention in other charts; hosts' clocks order some backups of earlier releases | They are listed-10 and listed-11 of the [known issues](../README.md#known-issues). |
+| Erasure finds no mention in other charts; hosts' clocks order some backups of earlier releases | They are listed-10 and listed-11 of the [known issues](../docs/known-issues.md). |

@@ -10,7 +10,7 @@ A model-run tester that wrote none of the code tried to break these promises of 
 6. An import that exits with 0 leaves lists that follow the source, so a skipped export is refused.
 
 It tested commits 48e0d1f and fb1a4e7, and found 13 faults. At b086a7b, six of them no longer showed. At 1eb6f2c, all 13 of its scripts passed in one run by the project.
-[The known issues](../README.md#known-issues) and the README say which are open now.
+[The known issues](../docs/known-issues.md) and the README say which are open now.
 
 ## Method
 

@@ -6,7 +6,7 @@ Release 0.4.0 listed 30 IDs under "Outages and failed operations". Each was trie
 MASKSTORE_SHOW_KNOWN_BUGS=1 go test -count 1 -run '^TEST$' PACKAGE
 ```
 
-Fifteen are fixed, and fifteen are still open and in [the known issues](../README.md#known-issues). None was not reproducible: each open one fails with its listed symptom.
+Fifteen are fixed, and fifteen are still open and in [the known issues](../docs/known-issues.md). None was not reproducible: each open one fails with its listed symptom.
 The tests marked "processes" use the real programs; the others use the simulator or one package. The testers' original scripts were not run again, and times are simulated.
 
 ## Fixed
