@@ -16,3 +16,5 @@ In a trial, ten renames broke twelve of them, and 203 of the 400 commits since 0
 
 In a last run on 26edd99, the test of each of the 776 failed as expected. That commit has them, under `internal/harness/mutation`, and older journal entries cite them by those files.
 The 72 that seeds catch stay, because they measure the simulator's strength and not that of one test.
+
+Release 0.7.0 had gained 117 more of that kind, marked `NeedsSchedule`. They and the field are deleted for the same reason, and their tests stay. Commit e4e99052 has them.

@@ -28,11 +28,6 @@ func init() {
 			Test: "TestDuplicateMarkDoesNotReviveACanceledRemove",
 		},
 		{
-			Name: "removal-skips-the-wait", File: agentFile,
-			Old: "task.Sleep(a.env, scan.CatchUpDelay)", New: "_ = scan.CatchUpDelay",
-			Test: "TestRemoveFollowsItsMarkAfterAnAcknowledgementWindow", NeedsSchedule: true,
-		},
-		{
 			Name: "removal-skips-the-second-vote", File: agentFile,
 			Old: "page, err := pager.ReadPage()", New: "page, err := &verdict.Comparison{Excluded: []verdict.ExcludedVersions{r.ExcludedVersions}}, error(nil)",
 			Test: "TestWriteThatCompletesJustBeforeTheMarkIsNotRemoved",

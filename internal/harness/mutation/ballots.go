@@ -23,8 +23,6 @@ func init() {
 	addBallotMutations("internal/protocol/register", roundMutations)
 	addBallotMutations("internal/protocol/proposer", proposerMutations)
 	addBallotMutations("internal/protocol/requesttable", requestTableMutations)
-	addBallotMutations("internal/repair/agent", routineMutations)
-	addBallotMutations("internal/repair/terms", termMutations)
 }
 
 var acceptorMutations = []Mutation{
@@ -39,26 +37,6 @@ var acceptorMutations = []Mutation{
 	{
 		Name: "server-counts-a-commit-in-any-ballot", File: "store.go",
 		Old: "version.RecordBallot == committed.RecordBallot && ", New: "",
-	},
-	{
-		Name: "replayed-version-counts", File: "store.go",
-		Old: "h == HoldingDurable ||", New: "h == HoldingDurable || h == HoldingReplayed ||",
-		Test: "TestVersionThatWasPendingAtTheStartIsMarkedUntilItIsCommitted", TestPackage: replicaPackage, NeedsSchedule: true,
-	},
-	{
-		Name: "store-omits-highest-round", File: "promise.go",
-		Old: "max(ballot.Round, highestRound)", New: "max(ballot.Round, 0)",
-		Test: "TestMemberWithAHigherRoundAcceptsLaterWrites", TestPackage: simulationPackage, NeedsSchedule: true,
-	},
-	{
-		Name: "query-promises-nothing", File: "promise.go",
-		Old: "p.raisePromise(record, promise)", New: "if promise.IsExclusive() { p.raisePromise(record, promise) }",
-		Test: "TestSharedPromiseRefusesAnEarlierEdit", TestPackage: replicaPackage, NeedsSchedule: true,
-	},
-	{
-		Name: "admission-promises-nothing", File: "promise.go",
-		Old: "p.raisePromise(record, ballot)", New: "",
-		Test: "TestRemovalKeepsThePromise", TestPackage: replicaPackage, NeedsSchedule: true,
 	},
 	{
 		Name: "restart-sets-no-floor", File: "partition.go",
@@ -94,47 +72,12 @@ var replicaBallotMutations = []Mutation{
 }
 
 // routineMutations let a vote that drops a version go unnoticed.
-var routineMutations = []Mutation{
-	{
-		Name: "removal-is-routine", File: "abandoned.go", Old: "a.NewPager(", New: "a.routine.NewPager(",
-		Test: "TestOnlyTheVoteOfARemovalInspectsAHealthyGroup", TestPackage: simulationPackage, NeedsSchedule: true,
-	},
-	{
-		Name: "catch-up-is-routine", File: "agent.go", Old: "agent.routine = routine", New: "agent.routine, agent.Replicator = routine, routine",
-		Test: "TestWriterWithAStoppedClockCountsNoLostCopy", TestPackage: simulationPackage, NeedsSchedule: true,
-	},
-}
 
 var roundMutations = []Mutation{
-	{
-		Name: "full-members-wait-for-the-retry", File: "stabilize.go",
-		Old: "o.backingOff &^= c.requested.mayBeFull", New: "",
-		Test: "TestStoreThatNeedsFullMembersIsRepeatedAtOnceAsAWriteBack", NeedsSchedule: true,
-	},
-	{
-		Name: "one-member-paces-writes", File: "prepare_pacing.go",
-		Old: "selectVouchedNumber(rates, r.thresholds)", New: "max(selectVouchedNumber(rates, r.thresholds), rates[len(rates)-1])",
-		Test: "TestLiarsCauseNoStoreDelay", NeedsSchedule: true,
-	},
-	{
-		Name: "prior-inspection-in-any-window", File: "evidence.go",
-		Old: "c.requested.isNew = false", New: "",
-		Test: "TestOnlyInspectionsFromBeforeTheFirstStoreArePrior", NeedsSchedule: true,
-	},
-	{
-		Name: "prior-inspection-in-any-epoch", File: "store.go",
-		Old: "s.options.IsNew = false", New: "",
-		Test: "TestOnlyInspectionsFromBeforeTheFirstStoreArePrior", NeedsSchedule: true,
-	},
 	{
 		Name: "reader-counts-a-commit-in-any-ballot", File: "decision.go",
 		Old: "claim.RecordBallot == version.RecordBallot && ", New: "",
 		Test: "TestCommitOfAHigherBallotDoesNotStabilizeAVersion",
-	},
-	{
-		Name: "reader-ignores-commit-flag", File: "evidence.go",
-		Old: "reply.OnceCommitted.Contains(position)", New: "false",
-		Test: "TestOnceCommittedVersionIsStable", NeedsSchedule: true,
 	},
 	{
 		Name: "read-has-no-empty-ballot", File: "read_refusals.go",
@@ -142,53 +85,14 @@ var roundMutations = []Mutation{
 		Test: "TestRefusedWriteBackEndsWithAnEmptyBallot", BreaksProgress: true,
 	},
 	{
-		Name: "readers-share-every-nonce", File: "empty_ballot.go",
-		Old: "sha256.Sum256(encoded)", New: "sha256.Sum256(encoded[:0])",
-		Test: "TestEachVersionHasItsOwnNonce", NeedsSchedule: true,
-	},
-	{
-		Name: "empty-ballot-repeats-a-stale-version", File: "prepare_base.go",
-		Old: "!p.requiredBase.IsZero() && c.version != p.requiredBase", New: "false",
-		Test: "TestEmptyBallotDoesNotRepeatAVersionThatIsNoLongerFresh", NeedsSchedule: true,
-	},
-	{
 		Name: "unpromised-page-excludes", File: "prepare_base.go",
 		Old: "r.nonSources = ^p.sources", New: "",
 		Test: "TestOnlyMembersThatPromisedTheBallotExclude",
 	},
 	{
-		Name: "further-pages-come-from-reads", File: "read_pages.go",
-		Old: "r.prepare != nil {", New: "r.prepare != nil && cursor.IsZero() {",
-		Test: "TestFurtherPagesComeFromPrepares", NeedsSchedule: true,
-	},
-	{
-		Name: "query-ignores-counters", File: "prepare_ballot.go",
-		Old: "p.summaries[member].counter <= counter", New: "counter >= 0",
-		Test: "TestSharedBallotExcludesEveryHigherCounter", NeedsSchedule: true,
-	},
-	{
-		Name: "prepare-needs-only-exclusions", File: "prepare_ballot.go",
-		Old: "ballot) < r.thresholds.WriteQuorum", New: "ballot) < r.thresholds.Exclusion",
-		Test: "TestLateAttemptNeedsThePromisesOfAWriteQuorum", NeedsSchedule: true,
-	},
-	{
-		Name: "divergent-rounds-stay-apart", File: "prepare_ballot.go",
-		Old: "missingCount <= 0 && !p.hasAligned", New: "false",
-		Test: "TestPrepareAlignsDivergentRoundsAtOnce", NeedsSchedule: true,
-	},
-	{
 		Name: "lone-round-is-trusted", File: "contention.go",
 		Old: "min(promise.Round, vouched.Round+maxRoundJump)", New: "max(promise.Round, 0)",
 		Test: "TestLiarsCannotInflateTheNextBallot",
-	},
-	{
-		Name: "whole-ballot-is-voted", File: "contention.go",
-		Old: "	return Contention{Vouched: vouched,",
-		New: `if index := len(promises) - thresholds.Vouch; index >= 0 {
-				vouched.Round = slices.SortedFunc(slices.Values(promises), wire.RecordBallot.Compare)[index].Round
-			}
-			return Contention{Vouched: vouched,`,
-		Test: "TestLiarsCannotInflateTheNextBallot", NeedsSchedule: true,
 	},
 }
 
@@ -202,11 +106,6 @@ var proposerMutations = []Mutation{
 		Old: "return stored, err", New: "stored.IsStored = true\nreturn stored, err",
 	},
 	{
-		Name: "proposer-ignores-generations", File: "steps.go",
-		Old: "reply.Generation > c.epoch", New: "false",
-		Test: "TestNewGenerationEndsOnlyACallThatHasProposed", NeedsSchedule: true,
-	},
-	{
 		Name: "unstable-base-answers", File: "exclusive.go",
 		Old: "result != nil && prepared.IsBaseStable &&", New: "result != nil &&",
 		Test: "TestRepeatedRequestReturnsItsEntry",
@@ -217,16 +116,6 @@ var proposerMutations = []Mutation{
 		Test: "TestConflictIsStoredOnlyIfItCouldChange",
 	},
 	{
-		Name: "two-proposals-are-open", File: "exclusive.go",
-		Old: "case c.open != nil, ", New: "case ",
-		Test: "TestChangeRunsAgainOnlyOnceItsLastResultIsExcluded", NeedsSchedule: true,
-	},
-	{
-		Name: "callback-sees-an-unstable-base", File: "exclusive.go",
-		Old: "c.request.NeedsStableBase && ", New: "false && ",
-		Test: "TestCallbackSeesOnlyStableVersions", NeedsSchedule: true,
-	},
-	{
 		Name: "plain-write-drops-table", File: "exclusive.go",
 		Old: "c.addEntries(table, p)", New: "if c.request.isPlain() { *table = requesttable.Table{} }\nc.addEntries(table, p)",
 	},
@@ -234,11 +123,6 @@ var proposerMutations = []Mutation{
 		Name: "base-is-no-anchor", File: "exclusive.go",
 		Old: "c.lowerAnchor(prepared.Base.Version.Position())", New: "",
 		Test: "TestEvictedEntryMakesTheOutcomeUnknown",
-	},
-	{
-		Name: "etag-is-no-anchor", File: "call.go",
-		Old: "c.lowerAnchor(request.Expected.Position())", New: "",
-		Test: "TestEvictedEntryMakesTheOutcomeUnknown", NeedsSchedule: true,
 	},
 	{
 		Name: "lower-version-closes-a-proposal", File: "proposal.go",
@@ -259,21 +143,6 @@ var proposerMutations = []Mutation{
 		Name: "refused-plain-write-always-repeats", File: "plain.go",
 		Old: "return version.Counter >=", New: "return false && version.Counter >=",
 	},
-	{
-		Name: "creation-replaces-plain-write", File: "plain.go",
-		Old: " && version.GetOrigin() != 0", New: "",
-		Test: "TestCreationDoesNotReplaceAPlainWrite", NeedsSchedule: true,
-	},
-	{
-		Name: "earlier-write-replaces-plain-write", File: "plain.go",
-		Old: " && !c.isEarlierWrite(version)", New: "",
-		Test: "TestPlainWriteIsNotReplacedByOneThatBeganBeforeIt", NeedsSchedule: true,
-	},
-	{
-		Name: "replaced-value-is-not-delivered", File: "delivery.go",
-		Old: "runStep(c, c.env.Store, options)", New: "options, error(nil)",
-		Test: "TestReplacedWriteDeliversItsValueBeforeItSucceeds", NeedsSchedule: true,
-	},
 }
 
 var requestTableMutations = []Mutation{
@@ -281,23 +150,5 @@ var requestTableMutations = []Mutation{
 		Name: "eviction-keeps-horizon", File: "table.go",
 		Old: "t.RaiseHorizon(oldest.ETag.Position())", New: "",
 		Test: "TestEvictionRaisesTheHorizon",
-	},
-}
-
-var termMutations = []Mutation{
-	{
-		Name: "floor-adds-one-term", File: "decision.go",
-		Old: "floorDistance = 2", New: "floorDistance = 1",
-		Test: "TestFloorExceedsAPromiseInATermThatOnlyTheRestartedServerHad", TestPackage: simulationPackage, NeedsSchedule: true,
-	},
-	{
-		Name: "advance-skips-quorum", File: "decision.go",
-		Old: "min(target, p.complete+1)", New: "target",
-		Test: "TestNextTermNeedsAWriteQuorumOfItsPredecessor", NeedsSchedule: true,
-	},
-	{
-		Name: "empty-disk-reports-term", File: "decision.go",
-		Old: "countByState[report.State]++", New: "countByState[max(report.State, wire.TermKept)]++",
-		Test: "TestFindFloor", NeedsSchedule: true,
 	},
 }

@@ -26,7 +26,7 @@ type Options struct {
 	ChecksOnlyResults bool
 }
 
-// Check returns the violation of the first seed that catches m, or nil if m.NeedsSchedule.
+// Check returns the violation of the first seed that catches m.
 // It fails if no seed gives a wrong answer, or if m.Test passes.
 func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Violation, error) {
 	directory, err := os.MkdirTemp("", "maskstore-mutation-")
@@ -43,9 +43,6 @@ func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Viola
 		if !bytes.Contains(output, []byte("--- FAIL: "+m.Test)) {
 			return nil, errors.Join(fmt.Errorf("%s did not fail:\n%s", m.Test, output), err)
 		}
-	}
-	if m.NeedsSchedule {
-		return nil, nil
 	}
 	return m.runSeeds(ctx, options, overlayFlag)
 }

@@ -16,9 +16,6 @@ func TestEveryMutationMatchesTheSource(t *testing.T) {
 		if _, err := m.writeOverlay(moduleDirectory, t.TempDir()); err != nil {
 			t.Errorf("%s: %v", m.Name, err)
 		}
-		if m.NeedsSchedule && m.Test == "" {
-			t.Errorf("%s needs a schedule, but names no test", m.Name)
-		}
 		if m.Test != "" && !definesTest(t, cmp.Or(m.TestPackage, "internal/harness/simulation"), m.Test) {
 			t.Errorf("%s names %s, which its package does not define", m.Name, m.Test)
 		}

@@ -2,7 +2,7 @@ package mutation
 
 import "pickett.example/maskstore/internal/harness/simulation"
 
-// Mutation is one deliberate flaw, which a seed of the simulation or a scripted schedule must catch.
+// Mutation is one deliberate flaw, which a seed of the simulation must catch.
 type Mutation struct {
 	Name string
 	// File, relative to the module root, is compiled with its one occurrence of Old replaced by New.
@@ -14,8 +14,6 @@ type Mutation struct {
 	BreaksProgress bool
 	// Ballots selects the seeds that must catch the flaw.
 	Ballots simulation.Ballots
-	// NeedsSchedule says that random runs rarely reach the flaw, so only Test must catch it.
-	NeedsSchedule bool
 }
 
 // sourceMutations are added by the other files of this package, one for each part of the protocol.

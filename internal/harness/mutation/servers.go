@@ -38,16 +38,6 @@ var serverMutations = []Mutation{
 		Test: "TestInstallCommitsDespiteThePromiseAndKeepsIt",
 	},
 	{
-		Name: "floor-frees-the-promises-of-its-term", File: "acceptor/partition.go",
-		Old: "!p.getFloorBallot().Less(promise)", New: "promise.Term <= floor",
-		Test: "TestPromisesAreBoundedAndFreed", NeedsSchedule: true,
-	},
-	{
-		Name: "floor-ignores-the-boot-id", File: "replica/terms.go",
-		Old: "request.BootID != r.bootID.Load()", New: "false",
-		Test: "TestRestartedServerRefusesWritesUntilItHasAFloor", NeedsSchedule: true,
-	},
-	{
 		Name: "store-needs-no-floor", File: "replica/store.go",
 		Old: "!p.acceptor.HasFloor()", New: "false",
 		Test: "TestRestartedServerRefusesWritesUntilItHasAFloor",
@@ -56,35 +46,5 @@ var serverMutations = []Mutation{
 		Name: "restart-forgets-the-term", File: "replica/terms.go",
 		Old: "p.acceptor.RaiseTerm(term)", New: "_ = term",
 		Test: "TestTermOfEachPartitionSurvivesARestart",
-	},
-	{
-		Name: "empty-disk-keeps-its-term", File: "replica/terms.go",
-		Old: "stored.Kept.contains(index)", New: "true",
-		Test: "TestEmptyDiskHasALostTermUntilItGetsAFloor", NeedsSchedule: true,
-	},
-	{
-		Name: "returning-member-keeps-its-floor", File: "replica/map_change.go",
-		Old: "p.acceptor.LoseTerm()", New: "",
-		Test: "TestPromisesSurviveAMapChangeButNotALeaveOfTheGroup", NeedsSchedule: true,
-	},
-	{
-		Name: "corruption-keeps-the-floor", File: "replica/discard.go",
-		Old: "p.acceptor.DropFloor()", New: "",
-		Test: "TestCorruptTableCostsItsVersionAndTheFloor", NeedsSchedule: true,
-	},
-	{
-		Name: "prior-inspection-hides-later-ones", File: "replica/inspection.go",
-		Old: "number > v.priorInspection", New: "v.priorInspection == 0",
-		Test: "TestReaderWithAStoppedClockCountsNoLostCopy", TestPackage: simulationPackage, NeedsSchedule: true,
-	},
-	{
-		Name: "prior-inspection-of-any-opening", File: "replica/inspection.go",
-		Old: "request.PriorInspection.OpeningID != r.opening.OpeningID", New: "false",
-		Test: "TestInspectionBeforeTheFirstStoreDisqualifiesNoHolder", NeedsSchedule: true,
-	},
-	{
-		Name: "any-commit-hides-inspections", File: "replica/inspection.go",
-		Old: "acceptor.IsCoveredByCommit(version, &committed.version)", New: "!committed.version.Less(*version)",
-		Test: "TestCommitInAnotherBallotHidesNoInspection", NeedsSchedule: true,
 	},
 }

@@ -17,14 +17,6 @@ func init() {
 			Old: " && entry.Version == held.Version", New: "", Test: "TestIndexBuilderEqualsAReplayInLogOrder",
 		},
 		{
-			Name: "replay-merges-two-epochs", File: "internal/protocol/replica/index_builder.go",
-			Old: " && entry.Epoch == held.Epoch", New: "", Test: "TestIndexBuilderEqualsAReplayInLogOrder", NeedsSchedule: true,
-		},
-		{
-			Name: "replay-reorders-a-record", File: "internal/protocol/replica/index_builder.go",
-			Old: "if isSameRecord || (", New: "if (", Test: "TestIndexBuilderEqualsAReplayInLogOrder", NeedsSchedule: true,
-		},
-		{
 			Name: "damaged-value-leaves-partition-complete", File: "internal/protocol/replica/discard.go", Test: "TestEveryBlockFaultIsDetectedConfinedAndRepaired",
 			Old: "p.markIncomplete()\n\t\tunused", New: "unused",
 		},

@@ -7,7 +7,7 @@ import (
 )
 
 // release is the release that this source belongs to.
-const release = "0.7.0"
+const release = "0.8.0"
 
 // version is set by packaging/build.sh with -ldflags=-X.
 var version string
