@@ -14,8 +14,6 @@ func addBallotMutations(directory string, mutations []Mutation) {
 	}
 }
 
-const simulationPackage = "./internal/harness/simulation"
-
 // These mutations break the rules of ballots.
 func init() {
 	addBallotMutations("internal/protocol/acceptor", acceptorMutations)
