@@ -22,7 +22,7 @@ func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Activate a new cluster, and add, remove, replace or quarantine servers and sites"}
 	command.AddCommand(newClusterActivateCommand(), newClusterInventoryCommand(), newClusterPlanCommand(),
 		newClusterApplyCommand(), newClusterQuarantineCommand(), newClusterReconcileCommand(),
-		newClusterFinishUpgradeCommand(), newClusterDeleteRegistersCommand())
+		newClusterFinishUpgradeCommand())
 	return command
 }
 

@@ -3,7 +3,6 @@ package records
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/proposer"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
@@ -50,16 +49,6 @@ func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version)
 		return false, err
 	}
 	table, _ := requesttable.DecodeOrReplace(current.Table, current.Version.Position(), env.Now())
-	// The table knows nothing of the writes from before the activation of ballots. Only the logs show those.
-	switch clusterMap := s.coordinator.Map(); {
-	case !table.LastConditional.Less(slot.Position()), clusterMap.HasDeletedRegisters():
-		return false, nil
-	case clusterMap.UsesBallots() && !clusterMap.HasFrozenLogs():
-		return true, nil
-	}
-	accepted, err := env.Read(auxiliary.GetLogID(id, slot.Counter), register.ReadOptions{IsRegular: true, OmitsValue: true})
-	if err != nil {
-		return false, err
-	}
-	return !auxiliary.HasReachedSlot(accepted.Version, slot) && !s.coordinator.Map().HasDeletedRegisters(), nil
+	// The table knows nothing of the writes from before the activation of ballots.
+	return s.coordinator.Map().BallotEpoch == 1 && table.LastConditional.Less(slot.Position()), nil
 }

@@ -70,9 +70,6 @@ func (w *write) runProtocol() (wire.Version, error) {
 	if err := w.env.requireBallots(w.id); err != nil {
 		return wire.Version{}, err
 	}
-	if version, isFound, err := w.findFrozenCopy(); isFound || err != nil {
-		return version, err
-	}
 	return w.writeInBallots()
 }
 

@@ -13,8 +13,8 @@ import (
 
 // This file opens what release 0.6.0 was the first to store: request tables, archives, erasures, tokens and fleet records.
 
-func startSixthRelease(t *testing.T) (f *fixture, root string) {
-	f, root = unpackRelease(t, sixthRelease)
+func startReleaseWithArchive(t *testing.T, r release) (f *fixture, root string) {
+	f, root = unpackRelease(t, r)
 	for _, server := range f.Servers {
 		if recordCount, incompleteCount := f.startServer(server); recordCount < len(f.expected) || incompleteCount > 0 {
 			t.Fatalf("%s has %d records and %d incomplete partitions, expected at least %d and 0",
@@ -38,7 +38,11 @@ func readText(t *testing.T, pathElements ...string) string {
 }
 
 func TestReleasedRecordsTokensAndHistoryOpenWhole(t *testing.T) {
-	f, root := startSixthRelease(t)
+	runForEachRelease(t, releasesWithArchives, testReleasedRecordsTokensAndHistoryOpenWhole)
+}
+
+func testReleasedRecordsTokensAndHistoryOpenWhole(t *testing.T, r release) {
+	f, root := startReleaseWithArchive(t, r)
 	f.requireReleasedRecords(filepath.Join(root, "bundles", "ward", "client.toml"))
 	for name, isAccepted := range map[string]bool{"scoped": true, "revoked": false} {
 		if body := f.fetchURL(f.GatewayURL()+"/v1/records/edited", readText(t, root, "tokens", name)); (body == "second") != isAccepted {
@@ -60,7 +64,11 @@ func TestReleasedRecordsTokensAndHistoryOpenWhole(t *testing.T) {
 }
 
 func TestReleasedChartsKeepTheirIDsAndLedgers(t *testing.T) {
-	f, root := startSixthRelease(t)
+	runForEachRelease(t, releasesWithArchives, testReleasedChartsKeepTheirIDsAndLedgers)
+}
+
+func testReleasedChartsKeepTheirIDsAndLedgers(t *testing.T, r release) {
+	f, root := startReleaseWithArchive(t, r)
 	token, err := f.ReadGatewayToken()
 	requireNoError(t, err)
 	served := regexp.MustCompile(`/fhir/(AllergyIntolerance/[^"]+)".*?"text":"(\w+)"`).FindAllStringSubmatch(readText(t, root, "allergy-search.json"), -1)
@@ -80,7 +88,11 @@ func TestReleasedChartsKeepTheirIDsAndLedgers(t *testing.T) {
 }
 
 func TestReleasedListOfErasuresOpensWhole(t *testing.T) {
-	f, root := startSixthRelease(t)
+	runForEachRelease(t, releasesWithArchives, testReleasedListOfErasuresOpensWhole)
+}
+
+func testReleasedListOfErasuresOpensWhole(t *testing.T, r release) {
+	f, root := startReleaseWithArchive(t, r)
 	requireNoError(t, os.Remove(filepath.Join(f.Directory, "admin", "erasures.json"))) // The cluster's own list must suffice.
 	f.requireReleasedErasures()
 	f.requireOutput("", "restore", filepath.Join(root, "records.backup"))

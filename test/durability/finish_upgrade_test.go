@@ -146,25 +146,23 @@ func TestProgramsWithoutBallotsAreRefusedAfterTheUpgrade(t *testing.T) {
 	f.requireReleasedRecords(f.ClientConfigPath())
 }
 
-// In the archive, each of these records was written by the request "first" and then by the request "second".
-func TestReleasedRequestIsNotRepeatedInBallots(t *testing.T) {
+// In the archive, the record was written by the request "first" and then by the request "second".
+func TestReleasedConditionalRequestIsNotRepeatedInBallots(t *testing.T) {
 	f, _ := unpackRelease(t, fourthRelease)
 	requireNoError(t, f.Start(f.ctx))
 	f.waitForStatus()
 	f.finishUpgrade()
 	token, err := f.ReadGatewayToken()
 	requireNoError(t, err)
-	for key, ifNoneMatch := range map[string][]string{"unconditional-requests": nil, "conditional-requests": {"*"}} {
-		url := f.GatewayURL() + "/v1/records/" + key
-		request, err := http.NewRequestWithContext(f.ctx, http.MethodPut, url, strings.NewReader("first"))
-		requireNoError(t, err)
-		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Maskstore-Request-Id": {"first"}, "If-None-Match": ifNoneMatch}
-		response, err := http.DefaultClient.Do(request)
-		requireNoError(t, err)
-		requireNoError(t, response.Body.Close())
-		if response.StatusCode/100 != 2 {
-			t.Errorf("the repeated request for %s got status %d, expected its earlier success", key, response.StatusCode)
-		}
+	url := f.GatewayURL() + "/v1/records/conditional-requests"
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodPut, url, strings.NewReader("first"))
+	requireNoError(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Maskstore-Request-Id": {"first"}, "If-None-Match": {"*"}}
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusPreconditionFailed {
+		t.Errorf("the repeated request got status %d, expected that of a new request", response.StatusCode)
 	}
 	f.requireExpectedValues(f.ClientConfigPath())
 }

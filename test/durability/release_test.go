@@ -21,10 +21,12 @@ var (
 	secondRelease = release{name: "0.2.0", commit: "10a8415", basePort: 27480, recordCount: 33, versionCount: 6}
 	thirdRelease  = release{name: "0.3.0", commit: "5295b29", basePort: 26800, recordCount: 36, versionCount: 7}
 	fourthRelease = release{name: "0.4.0", commit: "26edd99", basePort: 24000, recordCount: 38, versionCount: 8}
-	// sixthRelease uses ballots from its start, and has its own tests in archive_release_test.go.
-	sixthRelease = release{name: "0.6.0", commit: "cde44df9", basePort: 24000}
+	// These use ballots from their start, and have their own tests in archive_release_test.go.
+	sixthRelease   = release{name: "0.6.0", commit: "cde44df9", basePort: 24000}
+	seventhRelease = release{name: "0.7.0", commit: "e4e99052", basePort: 24000}
 
-	allReleases = []release{firstRelease, secondRelease, thirdRelease, fourthRelease}
+	releasesWithArchives = []release{sixthRelease, seventhRelease}
+	allReleases          = []release{firstRelease, secondRelease, thirdRelease, fourthRelease}
 	// releasesWithClientState have conditional writes and a client's state directory in their archives.
 	releasesWithClientState = allReleases[1:]
 )

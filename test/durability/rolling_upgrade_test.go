@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,83 +106,42 @@ func (l *upgradeLoad) upgradeDaemons(binaryPath, adminBinary string) {
 	l.waitForWrites(l.history)
 }
 
-// The steps are those of docs/runbooks/upgrade.md, from release 0.4.0 through 0.5.0 to this one.
+// The steps are those of docs/runbooks/upgrade.md. Clients of both releases compete while a server is down.
 func TestRollingUpgradeIsLinearizable(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	fourthBinary, fifthBinary := fourthRelease.buildBinary(t), clustertest.BuildRelease(t, fifthReleaseCommit)
-	currentBinary := clustertest.BuildBinary(t, "maskstore")
-	f, root := unpackRelease(t, fourthRelease)
-	f.startReleasedCluster(fourthBinary)
-	l := &upgradeLoad{fixture: f, history: &listHistory{handoverCounts: map[string]int{}}, previousBinary: fourthBinary}
+	previousBinary, currentBinary := seventhRelease.buildBinary(t), clustertest.BuildBinary(t, "maskstore")
+	f, root := unpackRelease(t, seventhRelease)
+	f.startReleasedCluster(previousBinary)
+	l := &upgradeLoad{fixture: f, history: &listHistory{handoverCounts: map[string]int{}}, previousBinary: previousBinary}
 	defer l.stopWorkers()
+	f.waitForStatusOf(previousBinary)
 	l.startPreviousEditors()
 
-	l.upgradeDaemons(fifthBinary, fifthBinary)
-	l.restartGateway(fifthBinary)
-	f.waitForWrites(l.history)
-	output, err := exec.CommandContext(f.ctx, fifthBinary, "cluster", "finish-upgrade", "--config", f.AdminConfigPath()).CombinedOutput()
-	if err != nil {
-		t.Fatalf("finish-upgrade: %v\n%s", err, output)
-	}
-	f.waitForWrites(l.history)
-
-	l.upgradeDaemons(currentBinary, fifthBinary)
+	f.requireRefusal("must first be upgraded to release 0.8.0", "cluster", "finish-upgrade")
+	l.upgradeDaemons(currentBinary, previousBinary)
 	l.startCurrentEditors()
-	// The restarted server must count toward the write quorums while the next one is down.
+	requireNoError(t, f.Servers[0].Kill())
+	for range minHandoverCount {
+		f.waitForHandovers(l.history)
+	}
+	requireNoError(t, f.Servers[0].Start())
+	f.waitForStatus()
+	l.restartGateway(currentBinary)
+	f.waitForHandovers(l.history)
+
+	// The restarted server must count toward the write quorums while the next one misses the new map.
 	requireNoError(t, errors.Join(f.Servers[2].Kill(), f.Servers[2].Start()))
 	f.waitForStatus()
 	requireNoError(t, f.Servers[0].Kill())
-	f.requireRefusal("wait 2", "cluster", "delete-registers")
-	f.runCommand("cluster", "delete-registers", "--min-age", "0")
+	f.finishUpgrade()
 	for range minHandoverCount {
 		f.waitForHandovers(l.history)
 	}
 	requireNoError(t, f.Servers[0].Start())
 	f.waitForStatus()
-	l.restartGateway(currentBinary)
-	f.waitForHandovers(l.history)
-
-	l.stopWorkers()
-	f.checkHistory(l.history)
-	f.requireValueOrOpenProposal(root)
-	f.requireReleasedRecords(filepath.Join(root, "bundles", "ward", "client.toml"))
-}
-
-// Clients of both releases then compete while a server is down.
-func TestRollingUpgradeFromTheSixthReleaseIsLinearizable(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	sixthBinary, currentBinary := sixthRelease.buildBinary(t), clustertest.BuildBinary(t, "maskstore")
-	f, root := unpackRelease(t, sixthRelease)
-	f.startReleasedCluster(sixthBinary)
-	l := &upgradeLoad{fixture: f, history: &listHistory{handoverCounts: map[string]int{}}, previousBinary: sixthBinary}
-	defer l.stopWorkers()
-	f.waitForStatusOf(sixthBinary)
-	l.startPreviousEditors()
-
-	l.upgradeDaemons(currentBinary, sixthBinary)
-	l.startCurrentEditors()
-	requireNoError(t, f.Servers[0].Kill())
-	for range minHandoverCount {
-		f.waitForHandovers(l.history)
-	}
-	requireNoError(t, f.Servers[0].Start())
-	f.waitForStatus()
-	l.restartGateway(currentBinary)
 	f.waitForHandovers(l.history)
 
 	l.stopWorkers()
 	f.checkHistory(l.history)
 	f.requireReleasedRecords(filepath.Join(root, "bundles", "ward", "client.toml"))
-}
-
-// requireValueOrOpenProposal checks the record whose conditional write was interrupted, and removes it from f.expected.
-// An agent of an earlier release may have completed that write before the activation dropped it.
-func (f *fixture) requireValueOrOpenProposal(root string) {
-	f.t.Helper()
-	const key = "proposed"
-	allowed := []string{string(f.expected[key]), string(readFile(f.t, filepath.Join(root, "proposals", key)))}
-	delete(f.expected, key)
-	if value, err := f.newCommand("get", key).Output(); err != nil || !slices.Contains(allowed, string(value)) {
-		f.t.Fatalf("get %s returned %.40q and error %v, expected one of %.40q", key, value, err, allowed)
-	}
 }

@@ -217,7 +217,7 @@ func testClusterOpensWhole(t *testing.T, r release) {
 }
 
 func TestReleasedBackupRestores(t *testing.T) {
-	runForEachRelease(t, append(slices.Clone(allReleases), sixthRelease), testBackupRestores)
+	runForEachRelease(t, slices.Concat(allReleases, releasesWithArchives), testBackupRestores)
 }
 
 func testBackupRestores(t *testing.T, r release) {

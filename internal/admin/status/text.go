@@ -34,8 +34,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	} else {
 		fmt.Fprintf(table, "Write protocol: ballots, since epoch %d.\n", r.BallotEpoch)
 	}
-	if r.clusterMap.HasFrozenLogs() {
-		fmt.Fprintln(table, `The auxiliary registers of release 0.4.0 remain until you run "maskstore cluster delete-registers".`)
+	if r.BallotEpoch != 0 && !r.clusterMap.RequiresRelease8() {
+		fmt.Fprintln(table, `The upgrade is unfinished. Once every host runs this release, run "maskstore cluster finish-upgrade".`)
 	}
 	if r.MembershipChanging {
 		fmt.Fprintln(table, "A membership change is in progress.")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/upgrade"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -45,8 +46,8 @@ func (b Ballots) resolveForSeed(seed uint64) Ballots {
 	return BallotsFromStart
 }
 
-// scheduleActivation activates ballots at a random moment, and in half of the seeds later deletes the
-// auxiliary registers. It skips the commands' check of the servers, and the wait between them.
+// scheduleActivation activates ballots at a random moment, and in half of the seeds later finishes the upgrade,
+// which deletes the auxiliary registers. It skips the command's check of the servers.
 func (r *run) scheduleActivation() {
 	r.schedule(r.drawUniformDuration(r.duration*3/4), func() {
 		r.startCommand((*host).finishUpgrade)
@@ -61,11 +62,17 @@ func (h *host) finishUpgrade() error {
 	if h.store.Map().UsesBallots() {
 		return nil
 	}
-	isNew, err := upgrade.ActivateBallots(h, signingKey, time.Time{})
+	isNew, err := h.publishBallotActivation()
 	if isNew {
 		h.sim.counts[CountBallotActivations]++
 	}
 	return err
+}
+
+// publishBallotActivation signs the map that releases 0.5.0 to 0.7.0 did: it keeps the auxiliary registers,
+// and lacks the rules of release 0.8.0.
+func (h *host) publishBallotActivation() (isNew bool, err error) {
+	return upgrade.PublishOnce(h, signingKey, (*cluster.Map).UsesBallots, func(next *cluster.Map) { next.BallotEpoch = next.Epoch })
 }
 
 // repeatFinishUpgrade returns once the map is signed, or h has stopped.
@@ -107,7 +114,7 @@ func (r *run) startEarlierWrites(written *record) {
 
 func (r *run) deleteRegisters() {
 	r.startCommand(func(admin *host) error {
-		isNew, err := upgrade.DeleteRegisters(admin, signingKey, time.Time{})
+		isNew, err := upgrade.Finish(admin, signingKey, time.Time{})
 		if isNew {
 			r.counts[CountRegisterDeletions]++
 		}

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/admin/recovery"
-	"pickett.example/maskstore/internal/admin/upgrade"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -15,7 +13,7 @@ import (
 func (s *script) activateBallots() {
 	s.t.Helper()
 	err := s.waitForCommand(s.startCommand(func(admin *host) error {
-		_, err := upgrade.ActivateBallots(admin, signingKey, time.Time{})
+		_, err := admin.publishBallotActivation()
 		return err
 	}))
 	s.require(err == nil, "the activation failed: %v", err)

@@ -15,7 +15,7 @@ func (s *script) deleteRegisters() {
 	s.t.Helper()
 	s.activateBallots()
 	s.requireSuccess(s.startCommand(func(admin *host) error {
-		_, err := upgrade.DeleteRegisters(admin, signingKey, time.Time{})
+		_, err := upgrade.Finish(admin, signingKey, time.Time{})
 		return err
 	}))
 }

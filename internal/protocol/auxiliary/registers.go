@@ -65,10 +65,6 @@ func ListRelatedIDs(id wire.RecordID) (related [2 * pairCount]wire.RecordID) {
 	return related
 }
 
-// HasReachedSlot reports whether a register's version shows that a value may have been proposed for slot.
-// A value reached its record only after a complete write of the accepted register, whose slot never fell.
-func HasReachedSlot(accepted, slot wire.Version) bool { return !getSlot(accepted).Less(slot) }
-
 // ProvesRecordWritten reports whether a register's version has closed the slot that follows absence.
 func ProvesRecordWritten(version wire.Version) bool {
 	slot, firstSlot := getSlot(version), wire.Version{}.NextSlot()
