@@ -7,7 +7,6 @@ import (
 
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/util/clock"
 )
 
 const metricPrefix = "maskstore_server_"
@@ -53,7 +52,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	if status.DiskFull {
 		diskFull = 1
 	}
-	if current.HasStorageFailed(clock.Now()) {
+	if current.HasStorageFailed() {
 		storageFailed = 1
 	}
 

@@ -61,6 +61,7 @@ type server struct {
 	// replica is never nil. Between a storage error and the next successful Open it is a closed replica, which refuses requests.
 	replica      atomic.Pointer[replica.Replica]
 	syncRequests chan struct{}
+	diskReads    diskReadPool
 }
 
 // maxReplayWorkerCount workers apply the entries of the log faster than one goroutine reads them.
@@ -87,6 +88,8 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 		Release:              buildinfo.GetVersion(),
 		Directory:            configuration.DataDirectory,
 		GetWallTime:          time.Now,
+		GetMonotonicTime:     clock.GetUptime,
+		StartDiskRead:        s.diskReads.startRead,
 		BootstrapMap:         store.Map(),
 		BootstrapRevocations: store.Revocations(),
 		PublicKey:            store.PublicKey(),
@@ -145,9 +148,11 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		Spool:            spool.New(configuration.DataDirectory, spoolFileCount, func() int64 { return s.replica.Load().GetSpareBytes() }),
 		IsStoreBudgetLow: func() bool { return s.replica.Load().IsStoreBudgetLow() },
 	})
+	s.diskReads.afterRead = s.listener.FlushReplies
+	defer s.diskReads.workers.Wait()
 	if s.options.OwnsProcess {
-		s.processors = &processorLimit{coreCount: coreCount, setCount: runtime.GOMAXPROCS}
-		defer runtime.GOMAXPROCS(coreCount)
+		s.processors = &processorLimit{setExtraCount: setExtraProcessorCount}
+		defer setExtraProcessorCount(0)
 	}
 	s.logger.Info("listening", "address", netListener.Addr(), "epoch", s.replica.Load().Map().Epoch)
 	if s.options.OnListen != nil {
@@ -215,8 +220,8 @@ func (s *server) checkReplica() error {
 	if err := current.Err(); err != nil {
 		return fmt.Errorf("storage failed: %w", err)
 	}
-	if current.HasStorageFailed(clock.Now()) {
-		return errors.New("a sync of the storage does not finish")
+	if current.HasStorageFailed() {
+		return errors.New("the disk does not finish its reads or syncs in time")
 	}
 	if status := current.Status(); status.RecoveringCount+status.IncompleteCount > 0 {
 		return fmt.Errorf("%d partitions are recovering and %d are incomplete; a repair agent activates them", status.RecoveringCount, status.IncompleteCount)

@@ -30,10 +30,16 @@ type maintenancePlan struct {
 // as large as its live data or space is short, or else one whose purge is due. The caller holds manifestMutex.
 func (l *Log) planMaintenance() (plan maintenancePlan) {
 	l.appendMutex.Lock()
-	freeBytes, diskPressure := l.getFreeBytes(PriorityMaintenance), l.getPressureAt(l.getFreeBytes(PriorityWrite))
+	freeBytes, freeWriteBytes := l.getFreeBytes(PriorityMaintenance), l.getFreeBytes(PriorityWrite)
 	l.appendMutex.Unlock()
-	if freeBytes < -l.getManifestReserve()/2 {
-		return plan // Another program has filled the disk, and even a new manifest might not fit.
+	if l.isExhausted(freeBytes) {
+		return l.planDeletions(freeBytes)
+	}
+	diskPressure := l.getPressureAt(freeWriteBytes)
+	// The reserve covers one segment. Beside one that is not deleted yet, a compaction may use only spare space.
+	maxCopiedBytes := freeBytes
+	if slices.ContainsFunc(*l.segments.Load(), func(s *segment) bool { return s.isDrained }) {
+		maxCopiedBytes = freeWriteBytes - lowPressureSegmentCount*int64(l.getMinSegmentBytes())
 	}
 	var totalBytes, liveBytes int64
 	var emptiest, purged *segment
@@ -50,7 +56,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 		}
 		totalBytes, liveBytes = totalBytes+diskBytes, liveBytes+live
 		isPurgeDue := l.isPurgeDue(s, now)
-		if !s.isSealed || s.lengthWithTail != 0 || live > max(freeBytes, 0) {
+		if !s.isSealed || s.lengthWithTail != 0 || live > max(maxCopiedBytes, 0) {
 			continue
 		}
 		if liveShare := float64(live+s.copiedCommitBytes.Load()) / float64(max(diskBytes, live+s.releasedBytes.Load(), 1)); liveShare < lowestLiveShare {
@@ -75,6 +81,20 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 	return plan
 }
 
+// planDeletions is planMaintenance for an exhausted disk.
+func (l *Log) planDeletions(freeBytes int64) (plan maintenancePlan) {
+	for _, s := range *l.segments.Load() {
+		switch {
+		case !l.canDeleteOnExhaustedDisk(s, freeBytes):
+		case s.isDrained:
+			plan.unused = append(plan.unused, s)
+		default:
+			plan.victim = cmp.Or(plan.victim, s)
+		}
+	}
+	return plan
+}
+
 // NeedsMaintenance reports whether Maintain or DrainSegment has work to do.
 func (l *Log) NeedsMaintenance() bool {
 	l.manifestMutex.Lock()
@@ -93,7 +113,10 @@ func (l *Log) Maintain(retainedBytes int64) error {
 	}
 	l.retainedBytes = retainedBytes
 	l.savePurgeTime()
-	if err := l.measureSpace(); err != nil || !l.planMaintenance().rotatesHead {
+	if err := l.measureSpace(); err != nil {
+		return err
+	}
+	if err := l.dropIndexFile(); err != nil || !l.planMaintenance().rotatesHead {
 		return err
 	}
 	return l.recordFailure(l.rotateHead())

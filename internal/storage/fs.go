@@ -43,6 +43,12 @@ type File interface {
 	IsLinked() bool
 }
 
+// CachedReader is a File whose reads may wait for a disk.
+type CachedReader interface {
+	// ReadCachedAt reports whether it has filled buffer without waiting.
+	ReadCachedAt(buffer []byte, offset int64) (isComplete bool)
+}
+
 // DirectoryFS is the FS of the operating system's directory with that path. Lock creates the directory.
 type DirectoryFS string
 
@@ -90,7 +96,7 @@ func (d DirectoryFS) openFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return newOSFile(file), nil
 }
 
 // Rename implements FS.

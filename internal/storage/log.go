@@ -37,6 +37,7 @@ type Log struct {
 	lock       io.Closer
 	options    Options
 	failure    atomic.Pointer[error]
+	monitor    diskMonitor
 	recovery   *recovery // nil after Start
 
 	manifestMutex    sync.Mutex
@@ -158,14 +159,14 @@ func (l *Log) writeBatch(s *segment, batch []byte) error {
 	_, err := s.file.WriteAt(batch, int64(offset))
 	if err == nil && end > l.allocatedEnd {
 		l.allocatedEnd = end
-		if len(batch) <= maxPreallocatingBatchBytes {
+		if len(batch) <= maxPreallocatingBatchBytes && l.getMaintenanceBytes() >= 0 {
 			padding := zeros[:min(preallocationBytes, l.getMinSegmentBytes())]
 			_, err = s.file.WriteAt(padding, int64(end))
 			l.allocatedEnd += uint32(len(padding))
 		}
 	}
 	if err == nil {
-		err = s.file.Sync()
+		err = l.monitor.syncFile(s.file)
 	}
 	if err == nil {
 		err = s.verifyLink()
@@ -193,7 +194,7 @@ func (l *Log) syncIndex() error {
 		return err
 	}
 	l.syncedIndexBytes = indexBytes
-	return l.recordFailure(l.indexFile.Sync())
+	return l.recordFailure(l.monitor.syncFile(l.indexFile))
 }
 
 // findSegment returns nil if the segment has been deleted.

@@ -24,8 +24,10 @@ type Options struct {
 	// ReplacesUnreadableManifest takes a manifest with read errors for lost, instead of returning ErrUnreadableManifest.
 	ReplacesUnreadableManifest bool
 	// Now returns the wall-clock time. If it is nil, a released value may stay in the files without a deadline.
-	Now    func() time.Time
-	Logger *slog.Logger
+	Now func() time.Time
+	// GetMonotonicTime, which must be positive, times the disk for Log.IsSlow. If it is nil, no disk is slow.
+	GetMonotonicTime func() time.Duration
+	Logger           *slog.Logger
 }
 
 // recovery is the state between OpenLog and Start.
@@ -50,6 +52,7 @@ func OpenLog(fileSystem FS, options Options) (*Log, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	l := &Log{fileSystem: fileSystem, lock: lock, options: options, recovery: &recovery{}}
+	l.monitor.getTime = options.GetMonotonicTime
 	l.segments.Store(new([]*segment))
 	if err := l.loadManifest(); err != nil {
 		return nil, errors.Join(err, lock.Close())

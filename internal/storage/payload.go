@@ -16,17 +16,56 @@ type Payload struct {
 	Table []byte // the request table; empty unless the version has one
 }
 
-// ReadValue reads and verifies the value of a synced entry with that version. It uses *buffer, and may grow it.
-func (l *Log) ReadValue(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
-	return l.readPart(location, func(s *segment) ([]byte, bool, error) { return s.readValue(buffer, location, &version) })
+// ErrNotCached means that a Reader would have to wait for the disk.
+var ErrNotCached = errors.New("the data is not in the page cache")
+
+// Reader reads the payloads of synced entries.
+type Reader struct {
+	log     *Log
+	mayWait bool
+}
+
+// NewReader returns a Reader that fails with ErrNotCached instead of waiting for the disk, unless mayWait is set.
+func (l *Log) NewReader(mayWait bool) Reader { return Reader{l, mayWait} }
+
+// ReadValue reads and verifies the value of an entry with that version. It uses *buffer, and may grow it.
+func (r Reader) ReadValue(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
+	return r.log.readPart(location, func(s *segment) ([]byte, bool, error) { return r.readValue(s, buffer, location, &version) })
 }
 
 // ReadTable is ReadValue for the entry's request table. It does not read the value.
-func (l *Log) ReadTable(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
+func (r Reader) ReadTable(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
 	if location.TableBytes == 0 {
 		return nil, nil
 	}
-	return l.readPart(location, func(s *segment) ([]byte, bool, error) { return s.readTable(buffer, location, &version) })
+	return r.log.readPart(location, func(s *segment) ([]byte, bool, error) { return r.readTable(s, buffer, location, &version) })
+}
+
+// ReadValue is that of a Reader that may wait.
+func (l *Log) ReadValue(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
+	return l.NewReader(true).ReadValue(buffer, location, version)
+}
+
+// ReadTable is that of a Reader that may wait.
+func (l *Log) ReadTable(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
+	return l.NewReader(true).ReadTable(buffer, location, version)
+}
+
+// fillBuffer reads a part of the entry at location, and returns ErrNotCached or the damage.
+func (r Reader) fillBuffer(s *segment, buffer []byte, offset int64, location Location) error {
+	if file, hasCache := s.file.(CachedReader); hasCache {
+		if file.ReadCachedAt(buffer, offset) {
+			return nil
+		}
+		if !r.mayWait {
+			return ErrNotCached
+		}
+		defer r.log.monitor.endOperation(r.log.monitor.beginOperation())
+	}
+	if readCount, err := s.file.ReadAt(buffer, offset); readCount < len(buffer) {
+		return s.newDamageError(location, err)
+	}
+	return nil
 }
 
 // ReadPayload reads and verifies a whole entry. Only the value uses *buffer.
@@ -46,7 +85,7 @@ func (l *Log) readPart(location Location, read func(*segment) (part []byte, isVa
 		return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, location.Segment)
 	}
 	part, isValid, damage := read(s)
-	if damage != nil && !errors.Is(damage, os.ErrClosed) {
+	if damage != nil && !errors.Is(damage, os.ErrClosed) && !errors.Is(damage, ErrNotCached) {
 		l.markDamaged(s, damage)
 	}
 	if !isValid {
@@ -56,11 +95,11 @@ func (l *Log) readPart(location Location, read func(*segment) (part []byte, isVa
 }
 
 // readValue returns a value whose entry is intact or, with damage set, one that still has the digest of version.
-func (s *segment) readValue(buffer *[]byte, location Location, version *wire.Version) (value []byte, isValid bool, damage error) {
+func (r Reader) readValue(s *segment, buffer *[]byte, location Location, version *wire.Version) (value []byte, isValid bool, damage error) {
 	headerBytes := getHeaderBytes(getKindFlags(version))
 	data := resizeBuffer(buffer, headerBytes+int(location.ValueBytes))
-	if readCount, err := s.file.ReadAt(data, int64(location.Offset)); readCount < len(data) {
-		return nil, false, s.newDamageError(location, err)
+	if err := r.fillBuffer(s, data, int64(location.Offset), location); err != nil {
+		return nil, false, err
 	}
 	value = data[headerBytes:]
 	isHeaderIntact := isEntryHeaderValid(data, s.number, location.Offset) && [32]byte(data[digestOffset:]) == version.Digest
@@ -71,19 +110,19 @@ func (s *segment) readValue(buffer *[]byte, location Location, version *wire.Ver
 }
 
 // readTable is readValue for the request table. It needs the header only to correct a flipped bit.
-func (s *segment) readTable(buffer *[]byte, location Location, version *wire.Version) (table []byte, isValid bool, damage error) {
+func (r Reader) readTable(s *segment, buffer *[]byte, location Location, version *wire.Version) (table []byte, isValid bool, damage error) {
 	headerBytes := getHeaderBytes(getKindFlags(version))
 	tableOffset := int64(location.Offset) + int64(headerBytes) + int64(location.ValueBytes)
 	table = resizeBuffer(buffer, int(location.TableBytes))
-	if readCount, err := s.file.ReadAt(table, tableOffset); readCount < len(table) {
-		return nil, false, s.newDamageError(location, err)
+	if err := r.fillBuffer(s, table, tableOffset, location); err != nil {
+		return nil, false, err
 	}
 	if version.MatchesTable(table) {
 		return table, true, nil
 	}
 	header := make([]byte, headerBytes)
-	if readCount, err := s.file.ReadAt(header, int64(location.Offset)); readCount < len(header) {
-		return nil, false, s.newDamageError(location, err)
+	if err := r.fillBuffer(s, header, int64(location.Offset), location); err != nil {
+		return nil, false, err
 	}
 	return table, correctData(table, getTableChecksum(header), version.MatchesTable), s.newDamageError(location, nil)
 }

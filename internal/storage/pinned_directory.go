@@ -59,7 +59,7 @@ func (d pinnedDirectory) Create(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return newOSFile(file), nil
 }
 
 func (d pinnedDirectory) Rename(oldName, newName string) error {

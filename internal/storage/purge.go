@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"io/fs"
 	"time"
 )
 
@@ -118,7 +119,7 @@ func (l *Log) savePurgeTime() {
 func (l *Log) estimateLastPurgeCheck() {
 	var modifiedAt time.Time
 	for _, s := range *l.segments.Load() {
-		if file, isOSFile := s.file.(osFile); isOSFile {
+		if file, isOSFile := s.file.(interface{ Stat() (fs.FileInfo, error) }); isOSFile {
 			if info, err := file.Stat(); err == nil && info.ModTime().After(modifiedAt) {
 				modifiedAt = info.ModTime()
 			}

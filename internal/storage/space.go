@@ -35,6 +35,8 @@ const (
 )
 
 const (
+	// lowPressureSegmentCount of the smallest segments must fit, or else there is pressure.
+	lowPressureSegmentCount = 4
 	// minSlackBytes is the least that the size limit exceeds twice the live data, so that a small log can absorb a burst.
 	minSlackBytes = 64 << 20
 	// minWriteBytes are admitted after each Maintain even above the size limit. Deleted partitions can put
@@ -57,9 +59,11 @@ type space struct {
 	// retainedAllowance is the part of that limit for the retained values, as of the Log.writtenBytes in measuredAt.
 	retainedAllowance, measuredAt int64
 
-	maxLiveBytes  int64 // of any sealed segment
-	reserveBytes  int64 // between one priority and the next
-	inFlightBytes int64 // added to the reserve for repairs
+	maxLiveBytes int64 // of any sealed segment
+	// The compacted segments that are not deleted yet have these sizes. A retained value can keep one for seconds.
+	drainedBytes, drainedLiveBytes int64
+	reserveBytes                   int64 // between one priority and the next
+	inFlightBytes                  int64 // added to the reserve for repairs
 }
 
 // measureSpace updates the limits. The caller holds manifestMutex.
@@ -69,10 +73,13 @@ func (l *Log) measureSpace() error {
 	if err != nil {
 		return l.recordFailure(err)
 	}
-	var totalBytes, liveBytes, maxLiveBytes int64
+	var totalBytes, liveBytes, maxLiveBytes, drainedBytes, drainedLiveBytes int64
 	for _, s := range *l.segments.Load() {
 		totalBytes, liveBytes = totalBytes+s.getDiskBytes(), liveBytes+s.liveBytes.Load()
-		if s.isSealed {
+		if s.isDrained {
+			drainedBytes += s.getDiskBytes()
+			drainedLiveBytes += s.liveBytes.Load()
+		} else if s.isSealed {
 			maxLiveBytes = max(maxLiveBytes, s.liveBytes.Load())
 		}
 	}
@@ -87,6 +94,7 @@ func (l *Log) measureSpace() error {
 	sizeLimit := 2*liveBytes + max(liveBytes/2, minSlackBytes) + s.retainedAllowance
 	// 1% holds the tombstones that make 2% of the log garbage, which the highest of maxLiveShares needs.
 	s.maxLiveBytes, s.reserveBytes = maxLiveBytes, totalBytes/100+int64(min(2*l.getMinSegmentBytes(), 1<<20))
+	s.drainedBytes, s.drainedLiveBytes = drainedBytes, drainedLiveBytes
 	capacityBytes := totalBytes + availableBytes
 	s.inFlightBytes = min(maxInFlightBytes, capacityBytes/2, max(capacityBytes-minUsableBytes, 0))
 	s.diskEnd = writtenBytes + availableBytes - l.getManifestReserve()
@@ -96,14 +104,32 @@ func (l *Log) measureSpace() error {
 
 // getManifestReserve is twice what a rotation needs: both copies of the manifest, and some blocks. The caller holds manifestMutex.
 func (l *Log) getManifestReserve() int64 {
-	return int64(4 * (len(l.manifest.metadata) + 8*len(l.manifest.segments) + min(l.getMinSegmentBytes(), preallocationBytes)))
+	return 4 * (l.getManifestBytes() + int64(min(l.getMinSegmentBytes(), preallocationBytes)))
+}
+
+func (l *Log) getManifestBytes() int64 {
+	return int64(len(l.manifest.metadata) + 8*len(l.manifest.segments))
+}
+
+// getCompactionReserve covers the copies that the current compaction has yet to make, and the next one's, which
+// may use the space of the segments that are deleted before it. The caller holds appendMutex.
+func (l *Log) getCompactionReserve() int64 {
+	s := &l.space
+	return s.drainedLiveBytes + max(max(s.maxLiveBytes, l.head.liveBytes.Load())-s.drainedBytes, 0)
+}
+
+// getMaintenanceBytes returns the free bytes at PriorityMaintenance.
+func (l *Log) getMaintenanceBytes() int64 {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	return l.getFreeBytes(PriorityMaintenance)
 }
 
 // getFreeBytes may be negative. The caller holds appendMutex.
 func (l *Log) getFreeBytes(priority Priority) int64 {
 	freeBytes := l.space.diskEnd - l.space.appendedBytes
 	if priority < PriorityMaintenance {
-		freeBytes -= max(l.space.maxLiveBytes, l.head.liveBytes.Load()) + int64(PriorityMaintenance-priority)*l.space.reserveBytes
+		freeBytes -= l.getCompactionReserve() + int64(PriorityMaintenance-priority)*l.space.reserveBytes
 	}
 	if priority == PriorityWrite {
 		freeBytes -= l.space.inFlightBytes
@@ -156,9 +182,9 @@ func (l *Log) GetPressure() Pressure {
 
 func (l *Log) getPressureAt(remainingBytes int64) Pressure {
 	switch segmentCount := remainingBytes / int64(l.getMinSegmentBytes()); {
-	case segmentCount < 2:
+	case segmentCount < lowPressureSegmentCount/2:
 		return PressureHigh
-	case segmentCount < 4:
+	case segmentCount < lowPressureSegmentCount:
 		return PressureLow
 	}
 	return PressureNone

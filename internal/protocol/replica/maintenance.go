@@ -25,10 +25,6 @@ type maintenance struct {
 	compactionQueue   []storage.Entry
 	nextFileCheckAt   time.Duration
 	nextReadRetryAt   time.Duration
-
-	scrubQueue         []recordVersion
-	nextScrubPartition int
-	nextScrubAt        time.Duration // zero before the first Maintain
 }
 
 // NeedsMaintenance reports whether Maintain should be called again without a pause.
@@ -75,7 +71,7 @@ func (r *Replica) Maintain(now time.Duration) error {
 	m.observedSyncCount = r.syncCount.Load()
 	r.savePositionTable(now)
 	r.maintainMissedWrites(now)
-	r.scrubStep(now)
+	r.startScrubStep(now)
 	if cap(m.valueBuffer) > maxCompactionStepBytes {
 		m.valueBuffer = nil
 	}
@@ -166,35 +162,4 @@ func (r *Replica) completeMove(copied move) {
 		unused = copied.location
 	}
 	r.log.Release(unused)
-}
-
-// scrubStep verifies values that no client may read for years. It starts one partition
-// after another, evenly spread over ScrubInterval.
-func (r *Replica) scrubStep(now time.Duration) {
-	m := &r.maintenance
-	partitionInterval := max(r.options.ScrubInterval/time.Duration(len(r.partitions)), 1)
-	if m.nextScrubAt == 0 {
-		m.nextScrubAt = now + partitionInterval
-	}
-	m.nextScrubAt = max(m.nextScrubAt, now-r.options.ScrubInterval)
-	for cost := 0; cost < maxScrubStepBytes; {
-		if len(m.scrubQueue) > 0 {
-			stored := m.scrubQueue[0]
-			m.scrubQueue = m.scrubQueue[1:]
-			cost += entryCostBytes + int(stored.location.ValueBytes)
-			if _, err := r.log.ReadPayload(&m.valueBuffer, stored.location, stored.version); err != nil {
-				r.discardCorruptValue(stored, err)
-			}
-			continue
-		}
-		if now < m.nextScrubAt {
-			return
-		}
-		p := &r.partitions[m.nextScrubPartition]
-		m.nextScrubPartition = (m.nextScrubPartition + 1) % len(r.partitions)
-		m.nextScrubAt += partitionInterval
-		p.mutex.Lock()
-		m.scrubQueue = p.listVersions()
-		p.mutex.Unlock()
-	}
 }

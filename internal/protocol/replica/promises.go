@@ -32,7 +32,7 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 		s.reply.Clocks.MonotonicMicro = r.opening.OpeningID + uint64(now.Microseconds())
 		s.reply.Clocks.Uptime = wire.NewUptime(max(uint16(r.opening.OpeningID), 1), r.options.GetUptime())
 	}
-	r.sendReply(responder, &s.reply, status)
+	r.sendLookupReply(request, responder, s, status)
 }
 
 // makePromise fills in reply, except for the payload, and returns the version whose payload request selects.

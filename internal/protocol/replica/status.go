@@ -14,7 +14,7 @@ func (r *Replica) handleStatus(now time.Duration, request *wire.Request, reply *
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
-	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
+	reply.Control.Server.StorageFailed = r.HasStorageFailed()
 	reply.Control.HasSpaceForMap = reply.Control.Server.DiskFull && !reply.Control.Server.StorageFailed && r.log.HasSpaceForMetadata()
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
 	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)

@@ -20,10 +20,6 @@ const (
 	// maxDelayedCount bounds the requests that a server delays. It refuses further ones.
 	maxDelayedCount = 1 << 14
 
-	// While reading a value takes over slowReadTime on average, up to maxConcurrentReadCount
-	// reads get their own goroutines, so that a disk does not delay a socket's other clients.
-	slowReadTime           = 200 * time.Microsecond
-	maxConcurrentReadCount = 64
 	// maxConcurrentInstallCount bounds the goroutines of the Exchanges that verify and save a map or a revocation list.
 	maxConcurrentInstallCount = 8
 )
@@ -83,9 +79,8 @@ type pipeline struct {
 	backlog        backlogMeter
 	warnings       rate.Sometimes // remote hosts must not be able to fill the log
 
-	delayedCount            atomic.Int32 // requests that wait for their timers
-	readCount, installCount atomic.Int32 // the goroutines of each purpose
-	readTime                atomic.Int64 // see slowReadTime
+	delayedCount atomic.Int32 // requests that wait for their timers
+	installCount atomic.Int32 // the goroutines of Exchanges
 }
 
 func newPipeline(options ListenerOptions, clock clock.Clock, random func() uint64) *pipeline {
@@ -177,12 +172,8 @@ func (p *pipeline) executeOnSharedSocket(c call, request *wire.Request) {
 		refuseRequest(c, request, wire.StatusOverloaded)
 	case isInstall:
 		p.startRequest(&p.installCount, c, request.Clone(), p.executeRequest)
-	case request.ValueChoice == wire.ValueNone:
-		p.executeRequest(c, request)
-	case p.readTime.Load() > int64(slowReadTime) && p.readCount.Load() < maxConcurrentReadCount:
-		p.startRequest(&p.readCount, c, request.Clone(), p.executeValueRequest)
 	default:
-		p.executeValueRequest(c, request)
+		p.executeRequest(c, request)
 	}
 }
 
@@ -194,14 +185,6 @@ func (p *pipeline) startRequest(count *atomic.Int32, c call, request *wire.Reque
 		count.Add(-1)
 		p.flushReplies()
 	})
-}
-
-// executeValueRequest is executeRequest, and updates readTime. Losing a concurrent update is harmless.
-func (p *pipeline) executeValueRequest(c call, request *wire.Request) {
-	startedAt := p.clock.Now()
-	p.executeRequest(c, request)
-	average := p.readTime.Load()
-	p.readTime.Store(average + (int64(p.clock.Now()-startedAt)-average)/8)
 }
 
 func (p *pipeline) executeRequest(c call, request *wire.Request) {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package storage
+
+import "os"
+
+func newOSFile(file *os.File) File { return osFile{file} }
