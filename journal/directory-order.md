@@ -52,3 +52,10 @@ A former volume of cde44df9 that has run again under that release takes a number
 ## Cost
 
 One request, ReportOpeningTerms, for each start of an unknown directory, and one for each directory's number. A server syncs that number once. Signed tables have format 2, with 20 more bytes for each server; format 1 is still read. Clients send nothing more.
+
+## The vote was deleted
+
+The vote on the terms left three open bugs, of which one served old data (s2write-2), and each fix had made another case worse.
+It ran only at an agent's first start after release 0.6.0. The agent now refuses such a directory until another agent has raised its terms, or `accept_unordered_disks` is set.
+That removes 150 lines, and closes s2write-2 and s3write-4. What remained of s1disk-2, the need for a confirmation, is now the documented rule.
+The cost: an agent that has missed even one disk replacement before that upgrade needs the confirmation, unless another agent has seen the replacement.

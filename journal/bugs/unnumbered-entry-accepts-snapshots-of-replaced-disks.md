@@ -1,6 +1,6 @@
 # After the upgrade, an agent accepts snapshots of replaced disks
 
-- **ID:** s2write-2. **Promises:** B3, beyond one old disk per group. **Status:** fixed, unless a member with a known disk supports the snapshots. cde44df9 has it too.
+- **ID:** s2write-2. **Promises:** B3, beyond one old disk per group. **Status:** fixed. The rest ended when [the vote was deleted](../directory-order.md#the-vote-was-deleted). cde44df9 has it too.
 - **Found by:** a model-run tester of the order of directories.
 - **Symptom:** Eight disks are replaced under cde44df9, and an agent is added afterwards. It first runs the new release when those servers start on snapshots from before the replacement, and the other two start late.
   After 10 s the group serves an overwritten value, and goes on doing so when the two return. Unlike in KB9, the agent has the positions of the later directories.

@@ -1,6 +1,6 @@
 # An upgraded agent marks intact disks because of terms that it has raised
 
-- **ID:** s3write-4. **Promises:** F3, F5. **Status:** fixed, except after a further restart. It is new since cde44df9.
+- **ID:** s3write-4. **Promises:** F3, F5. **Status:** fixed. The rest ended when [the vote was deleted](../directory-order.md#the-vote-was-deleted). It is new since cde44df9.
 - **Found by:** a model-run tester of the fixes of old disks.
 - **Symptom:** An agent misses the replacement of seven of 20 disks under cde44df9. After a power loss it starts upgraded, and one server stays down.
   It takes all seven for old copies, and makes them incomplete. About an eighth of the records stay unreadable, even after a current agent has started.

@@ -7,7 +7,6 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
-	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // newSeveralGroupsScript replaces four of 14 disks, of which it keeps snapshots, and stops all servers.
@@ -55,14 +54,15 @@ func hasIncompleteDisk(servers []*server) func() bool {
 	}
 }
 
-// s3write-4: the agent raises the terms of the groups that have a write quorum of known disks.
+// The agent raises the terms of the groups that have a write quorum of known disks.
 func TestStaleReleasedFileLeavesCurrentDisksInServiceInSeveralGroups(t *testing.T) {
 	s, replaced, others, stale, _ := newSeveralGroupsScript(t)
 	startServers(others)
-	s.startAgent(agent.Options{Positions: stale})
+	options := agent.Options{Positions: stale}
+	waiting := s.startAgent(options)
 	s.runFor(observationTime)
 	startServers(replaced)
-	s.requireNever("a current disk is incomplete", hasIncompleteDisk(replaced))
+	s.confirmUnorderedDisks(waiting, options, replaced...)
 	s.waitUntil("all servers are active", s.areAllServersActive)
 }
 
@@ -72,19 +72,20 @@ func TestReleasedFileShowsLateSnapshotsInSeveralGroups(t *testing.T) {
 	s.startAgent(agent.Options{Positions: current})
 	s.runFor(observationTime)
 	restoreSnapshots(replaced...)
-	s.waitUntil("a snapshot is incomplete", hasIncompleteDisk(replaced))
+	s.requireNever("a snapshot is active", func() bool {
+		return slices.ContainsFunc(replaced, func(server *server) bool {
+			return server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Server.ActiveCount > 0
+		})
+	})
 }
 
-// What remains of s3write-4.
 func TestStaleReleasedFileLeavesCurrentDisksInServiceAfterTheAgentsRestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "s3write-4", "a current disk is incomplete", func(t *testing.T) {
-		s, replaced, others, stale, _ := newSeveralGroupsScript(t)
-		startServers(others)
-		first := s.startAgent(agent.Options{Positions: stale})
-		s.runFor(observationTime)
-		first.stop()
-		s.startAgent(agent.Options{Positions: stale})
-		startServers(replaced)
-		s.requireNever("a current disk is incomplete", hasIncompleteDisk(replaced))
-	})
+	s, replaced, others, stale, _ := newSeveralGroupsScript(t)
+	startServers(others)
+	first := s.startAgent(agent.Options{Positions: stale})
+	s.runFor(observationTime)
+	first.stop()
+	s.startAgent(agent.Options{Positions: stale})
+	startServers(replaced)
+	s.requireNever("a current disk is incomplete", hasIncompleteDisk(replaced))
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/repair/agent"
-	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // newReplacedSnapshotScript replaces the last replacedCount disks, and stops all servers. The returned file has the replacements,
@@ -23,7 +22,6 @@ func newReplacedSnapshotScript(t *testing.T, replacedCount int) (s *script, repl
 	return s, replaced, agent.Options{Positions: file}
 }
 
-// s2write-2
 func TestReleasedFileShowsSnapshotsOfReplacedDisksBesideSilentMembers(t *testing.T) {
 	for _, replacedCount := range []int{8, 10} {
 		t.Run(fmt.Sprint(replacedCount, " snapshots"), func(t *testing.T) {
@@ -62,11 +60,8 @@ func TestHigherTermCountsAfterItsMemberHasBecomeSilent(t *testing.T) {
 	s.requireNever("a snapshot answers clients", s.isServing(returned...))
 }
 
-// What remains of s2write-2.
 func TestReleasedFileShowsSnapshotsOfReplacedDisksBesideAFalseSupporter(t *testing.T) {
-	knownbug.ExpectFailure(t, "s2write-2", "got the floor|stable version excluded|a snapshot answers clients", func(t *testing.T) {
-		s, witness, returned := newFalseSupporterScript(t)
-		witness.crash(false)
-		s.requireNever("a snapshot answers clients", s.isServing(returned...))
-	})
+	s, witness, returned := newFalseSupporterScript(t)
+	witness.crash(false)
+	s.requireNever("a snapshot answers clients", s.isServing(returned...))
 }

@@ -9,7 +9,6 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
-	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // In these scripts an agent without positions stands for one of release 0.6.0, which shares none.
@@ -49,7 +48,19 @@ func (s *script) refillWithoutPositions(latest wire.Version, servers []*server) 
 	return s.writeToAll()
 }
 
-// s1disk-2
+// confirmUnorderedDisks requires that the agent reports the disk of unordered and marks none, and restarts it with the confirmation.
+func (s *script) confirmUnorderedDisks(waiting *host, options agent.Options, unordered ...*server) *host {
+	s.t.Helper()
+	s.requireNever("a current disk is incomplete", hasIncompleteDisk(unordered))
+	reported := waiting.agent.GetReport().UnorderedDisks
+	for _, server := range unordered {
+		s.require(slices.Contains(reported, server.ID), "the agent has reported %v, expected %s too", reported, server.ID)
+	}
+	waiting.stop()
+	options.AcceptsUnorderedDisks = true
+	return s.startAgent(options)
+}
+
 func TestStaleReleasedFileLeavesCurrentDisksInService(t *testing.T) {
 	for _, hasCurrentAgent := range []bool{false, true} {
 		t.Run(fmt.Sprint("an agent with a current file runs too: ", hasCurrentAgent), func(t *testing.T) {
@@ -67,13 +78,16 @@ func TestStaleReleasedFileLeavesCurrentDisksInService(t *testing.T) {
 			} else {
 				s.restartAllServers()
 			}
-			s.startAgent(agent.Options{Positions: stale})
+			options := agent.Options{Positions: stale}
+			if waiting := s.startAgent(options); !hasCurrentAgent {
+				s.confirmUnorderedDisks(waiting, options, s.servers[:8]...)
+			}
 			s.requireRecovery(latest)
 		})
 	}
 }
 
-// s1disk-2: the terms that would prove the disks current have been raised since the restart.
+// The terms that would prove the disks current have been raised since the restart.
 func TestStaleReleasedFileLeavesDisksInServiceThatAnotherAgentIsCatchingUp(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	first := s.writeToAll()
@@ -86,7 +100,7 @@ func TestStaleReleasedFileLeavesDisksInServiceThatAnotherAgentIsCatchingUp(t *te
 	s.requireRecovery(latest)
 }
 
-// s1disk-2: a negative delay starts the other agent first.
+// A negative delay starts the other agent first.
 func TestStaleReleasedFileLeavesDisksInServiceWheneverAnotherAgentStarts(t *testing.T) {
 	for delay := -100 * time.Millisecond; delay < 2600*time.Millisecond; delay += 73 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -120,7 +134,6 @@ func newStaleFileScript(t *testing.T) (*script, agent.Options) {
 	return s, agent.Options{Positions: stale}
 }
 
-// s2disk-6
 func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAMissingMember(t *testing.T) {
 	for name, startLastMember := range map[string]func(*server){
 		"silent":     func(*server) {},
@@ -130,12 +143,13 @@ func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAMissingMember(t *tes
 		for _, startInterval := range []time.Duration{0, 4 * time.Second} {
 			t.Run(fmt.Sprintf("%s, starts %v apart", name, startInterval), func(t *testing.T) {
 				s, options := newStaleFileScript(t)
-				s.startAgent(options)
+				waiting := s.startAgent(options)
 				startLastMember(s.servers[9])
 				for _, server := range s.servers[:9] {
 					server.start()
 					s.runFor(startInterval)
 				}
+				s.confirmUnorderedDisks(waiting, options, s.servers[:8]...)
 				s.runFor(observationTime)
 				s.require(s.isServing(s.servers[0])() && s.isServing(s.servers[7])(), "the current disks do not serve")
 			})
@@ -143,7 +157,7 @@ func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAMissingMember(t *tes
 	}
 }
 
-// s1disk-2: the file has the position that shows the last member's disk to be old.
+// The file has the position that shows the last member's disk to be old.
 func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAnOldDisk(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	old := s.servers[9]
@@ -153,12 +167,12 @@ func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAnOldDisk(t *testing.
 	latest := s.refillWithoutPositions(first, s.servers[:8])
 	s.restartAllServers()
 	restoreSnapshots(old)
-	s.startAgent(agent.Options{Positions: stale})
+	options := agent.Options{Positions: stale}
+	s.confirmUnorderedDisks(s.startAgent(options), options, s.servers[:8]...)
 	s.requireRecovery(latest)
 }
 
-// s1disk-2
-func TestKnownDirectoriesOutvoteAHigherTerm(t *testing.T) {
+func TestHigherTermOfALiarMarksNoUnorderedDisk(t *testing.T) {
 	for name, liarIndexes := range map[string][]int{"a known directory": {9}, "two unknown directories": {2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			s := newDefaultSizeScript(t)
@@ -169,45 +183,25 @@ func TestKnownDirectoriesOutvoteAHigherTerm(t *testing.T) {
 			for _, index := range liarIndexes {
 				s.servers[index].raiseTerm(1000 + uint64(index))
 			}
-			s.startAgent(agent.Options{Positions: stale})
+			options := agent.Options{Positions: stale}
+			s.confirmUnorderedDisks(s.startAgent(options), options, s.servers[4:6]...)
 			s.waitUntil("the disks serve", s.isServing(s.servers[4:9]...))
 			s.requireRead(latest)
 		})
 	}
 }
 
-// s1disk-2
 func TestConfirmationActivatesDisputedDirectories(t *testing.T) {
 	s, options := newStaleFileScript(t)
 	for _, server := range s.servers[:10] {
 		server.start()
 	}
 	s.liars[0].raiseTerm(1000)
-	waiting := s.startAgent(options)
-	s.runFor(observationTime)
-	reported := waiting.agent.GetReport().UnorderedDisks
-	s.require(slices.Contains(reported, s.servers[7].ID), "the agent has reported %v, expected %s too", reported, s.servers[7].ID)
-	waiting.stop()
-
-	options.AcceptsUnorderedDisks = true
-	confirmed := s.startAgent(options)
+	confirmed := s.confirmUnorderedDisks(s.startAgent(options), options, s.servers[7])
 	s.waitUntil("all servers are active", s.areAllServersActive)
 	s.waitForResult(s.startRead(s.addClient()))
-	reported = confirmed.agent.GetReport().UnorderedDisks
+	reported := confirmed.agent.GetReport().UnorderedDisks
 	s.require(len(reported) == 0, "the agent still reports %v", reported)
-}
-
-// What remains of s1disk-2: a liar claims the term by which a correct member shows the disks to be old, and only b disks are known.
-func TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAHigherTerm(t *testing.T) {
-	knownbug.ExpectFailure(t, "s1disk-2", "timeout until the disks serve", func(t *testing.T) {
-		s, options := newStaleFileScript(t)
-		for _, server := range s.servers[:10] {
-			server.start()
-		}
-		s.liars[0].raiseTerm(1000)
-		s.startAgent(options)
-		s.waitUntil("the disks serve", s.isServing(s.servers[2:8]...))
-	})
 }
 
 func TestReleasedFileShowsOldVolumes(t *testing.T) {

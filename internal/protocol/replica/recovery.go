@@ -28,9 +28,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 		return r.handleActivate(role, *control)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
 		return r.handleRemovalStep(now, request, reply)
-	case request.Kind == wire.KindSummarize && control.IsByBucket && len(control.Partitions) == 1:
-		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: r.partitions[control.Partitions[0]].summarizeBuckets()}
-	case request.Kind == wire.KindSummarize && !control.IsByBucket:
+	case request.Kind == wire.KindSummarize:
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: make([]wire.Summary, len(control.Partitions))}
 		reply.Control.RevocationVersion = r.Revocations().GetVersion()
 		for position, index := range control.Partitions {
@@ -72,8 +70,7 @@ func newListFilter(request *wire.Request) func(wire.RecordID) bool {
 		if len(control.Selection) > 0 && !candidates.contains(int(record.GetShortID()%bitCount)) {
 			return false
 		}
-		return control.Selection.ContainsRecord(record) && !control.SkippedBuckets.ContainsRecord(record) &&
-			record.Compare(request.Record) >= 0
+		return control.Selection.ContainsRecord(record) && record.Compare(request.Record) >= 0
 	}
 }
 

@@ -52,18 +52,6 @@ func TestInvalidSketchRequestsAreRefused(t *testing.T) {
 	}
 }
 
-func TestBucketsServeTheAgentsOfThePreviousRelease(t *testing.T) {
-	f, stored := startFixture(t, newOptions(t)), newWrite(0, 1)
-	f.storeAndCommit(stored)
-	bucket := stored.record.GetBucket()
-	control := &wire.ControlRequest{Partitions: []uint32{0}, IsByBucket: true}
-	requireEqual(t, "bucket summary", f.call(wire.Request{Kind: wire.KindSummarize, Control: control}).Control.Summaries[bucket], f.getSummaries()[0])
-	for skipped, expectedCount := range map[wire.BucketSet]int{1 << bucket: 0, ^(1 << bucket): 1} {
-		control = &wire.ControlRequest{Partitions: []uint32{0}, Limit: 1, SkippedBuckets: skipped}
-		requireEqual(t, "entry count", len(f.call(wire.Request{Kind: wire.KindList, Control: control}).Control.Entries), expectedCount)
-	}
-}
-
 func TestKeptSketchEqualsAComputedOne(t *testing.T) {
 	f := startFixture(t, newOptions(t))
 	requireEqualSketches := func(step string) {

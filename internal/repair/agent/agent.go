@@ -50,7 +50,7 @@ type Options struct {
 	Positions positions.Store
 	// PositionSigner is required with Positions.
 	PositionSigner positions.Signer
-	// AcceptsUnorderedDisks takes a directory for the later one if its groups neither support nor refute it.
+	// AcceptsUnorderedDisks takes an unknown directory for the later one, if the entry of its server has no number.
 	AcceptsUnorderedDisks bool
 	// SaveOldDisks, if set, receives the servers at several sites that were activated on old disks.
 	// It must not block, and is called again until it reports that the finding is durable.
@@ -77,7 +77,6 @@ type Agent struct {
 	exchanger *positions.Exchanger // nil without Options.Positions
 	// usesOnlyActiveSources is set in a command, which has no saved positions and so cannot detect an old disk.
 	usesOnlyActiveSources bool
-	termComparison        termComparison
 
 	activatedPartitionCount uint64
 	removedVersionCount     uint64
@@ -111,8 +110,7 @@ type watch struct {
 	lateFindingEndsAt time.Duration // likewise
 	directoryNumber   wire.DirectoryNumber
 	isNumberRequested bool
-	unordered         unorderedDirectory
-	firstTerms        firstTerms
+	hasUnorderedDisk  bool // see orderUnknownDirectory
 	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
 	acceptance *wire.AcceptDisk
 
@@ -231,7 +229,6 @@ func (a *Agent) pollTerms(server cluster.Server) {
 		a.terms.GetAdvanceDelay = func(partition uint32) time.Duration { return a.roster.GetAdvanceDelay(partition) }
 		if a.options.Positions != nil {
 			a.terms.HasIntactDisk = a.hasIntactDisk
-			a.terms.ObserveReport = a.recordFirstTerm
 		}
 	}
 	a.terms.PollServer(server.ID)

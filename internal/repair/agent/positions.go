@@ -173,7 +173,7 @@ func (a *Agent) advanceToLaterDirectory(server cluster.Server, watch *watch, sav
 	if isUndecided && saved.IsUnnumbered() {
 		return a.orderUnknownDirectory(server, watch, saved, status.Control)
 	}
-	watch.unordered.isBlocked = false
+	watch.hasUnorderedDisk = false
 	clusterMap := a.env.Store().Map()
 	canAskTerm := saved.Term.Term != 0 && status.Map == clusterMap.ID() && isMemberOf(clusterMap, server, saved.Term.Partition)
 	if !isUndecided || !canAskTerm || !isFirstOpening(reported) {

@@ -60,7 +60,7 @@ func (a *Agent) GetReport() Report {
 			report.Reached = append(report.Reached, server.ID)
 		}
 		if watch.status == nil {
-			if watch.unordered.isBlocked {
+			if watch.hasUnorderedDisk {
 				report.UnorderedDisks = append(report.UnorderedDisks, server.ID)
 			}
 			continue

@@ -85,20 +85,6 @@ func (c *Caller) FetchTermStates(clusterMap *cluster.Map, partitions []uint32) m
 }
 
 func (c *Caller) visitTermStates(clusterMap *cluster.Map, isSelected func(uint32) bool, visit func(cluster.Server, uint32, wire.TermState)) {
-	c.visitTermReports(clusterMap, isSelected, func(server cluster.Server, _ uint64, partition uint32, report wire.TermReport) {
-		visit(server, partition, report.State)
-	})
-}
-
-// TermVisitor receives one report of the server with bootID.
-type TermVisitor func(server cluster.Server, bootID uint64, partition uint32, report wire.TermReport)
-
-// VisitTermReports asks every server about each of its partitions. It ignores failures.
-func (c *Caller) VisitTermReports(clusterMap *cluster.Map, visit TermVisitor) {
-	c.visitTermReports(clusterMap, func(uint32) bool { return true }, visit)
-}
-
-func (c *Caller) visitTermReports(clusterMap *cluster.Map, isSelected func(uint32) bool, visit TermVisitor) {
 	c.visitPartitionBatches(clusterMap, clusterMap.Servers, isSelected, func(server cluster.Server, partitions []uint32) error {
 		request := NewReportTermsRequest(partitions)
 		request.Map = clusterMap.ID()
@@ -107,7 +93,7 @@ func (c *Caller) visitTermReports(clusterMap *cluster.Map, isSelected func(uint3
 			return err
 		}
 		for index, partition := range partitions {
-			visit(server, reply.Terms.BootID, partition, reply.Terms.Reports[index])
+			visit(server, partition, reply.Terms.Reports[index].State)
 		}
 		return nil
 	})

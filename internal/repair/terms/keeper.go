@@ -23,8 +23,6 @@ type Keeper struct {
 	// HasIntactDisk, if set, lets the Keeper reinstate replaced directories. It reports false
 	// unless the disk that the server has under bootID was checked, and lacks nothing that it once had.
 	HasIntactDisk func(serverID string, bootID uint64) bool
-	// ObserveReport, if set, gets each member's reports. The first one precedes the Keeper's changes of that member's term.
-	ObserveReport remote.TermVisitor
 
 	env        remote.Environment
 	caller     *remote.Caller

@@ -197,9 +197,6 @@ func (k *Keeper) handlePoll(s *server, reply *wire.TermsReply) {
 }
 
 func (k *Keeper) handleReport(m *member, report wire.TermReport, number requestNumber) {
-	if k.ObserveReport != nil {
-		k.ObserveReport(m.server.Server, m.server.bootID, m.partition.index, report)
-	}
 	m.report = report
 	m.report.IsUnchanged = report.IsUnchanged && k.HasIntactDisk != nil && k.HasIntactDisk(m.server.ID, m.server.bootID)
 	m.reportedBy = number
