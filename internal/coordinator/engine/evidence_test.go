@@ -91,7 +91,7 @@ func TestProvenLiarIsNoLongerAsked(t *testing.T) {
 		f.requireValue(f.startRead(time.Second), "old")
 		f.runFor(time.Second)
 	}
-	requireEqual(t, "number of requests, which are one read and its audit,", requestCount, 2)
+	requireEqual(t, "number of requests, which are one Read, its Fetch as a spare and the audit,", requestCount, 3)
 	requireEqual(t, "FalseCommits", f.Evidence()[0].FalseCommits, 1)
 
 	requireEqual(t, "number of members that an idle client has told", len(accusationCounts), len(f.links)-1)

@@ -27,6 +27,8 @@ const (
 
 	// syncMargin allows for a Store's fsync and for jitter, in each window and again in the wait for its follow-ups.
 	syncMargin = 5 * time.Millisecond
+	// providerMargin allows for a busy server's batching and for the reading of a value.
+	providerMargin = time.Millisecond
 	// storeOffsetStep lets members at similar distances share a timer and a system call.
 	storeOffsetStep = 2 * time.Millisecond
 	// Below minFollowUpRoundTrip a second round costs less than the follow-ups that would save it.
@@ -108,6 +110,9 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 		plan.ProviderDelay = rpc.StallTime
 	} else if !isBusy {
 		plan.ValueCount = thresholds.Vouch
+		if !request.needsWriteQuorum && !request.isCollecting && !p.isContended(request.record) {
+			r.addSpareProviders(&plan)
+		}
 	}
 	reliedCount := thresholds.WriteQuorum
 	if isNarrow {
@@ -185,6 +190,22 @@ func (r *ranking) isLocal() bool {
 	return !slices.ContainsFunc(r.order[:r.thresholds.WriteQuorum], func(member uint8) bool {
 		return r.estimates[member].minRoundTrip >= minFollowUpRoundTrip
 	})
+}
+
+// addSpareProviders makes a provider a spare if it can follow the last one within the time that a read takes beside
+// b stopped members. On a local network a second round costs so little that all but the last are spares.
+func (r *ranking) addSpareProviders(plan *register.Plan) {
+	if r.isLocal() {
+		plan.SpareCount = plan.ValueCount - 1
+		plan.SpareDelay = r.estimates[r.order[plan.SpareCount]].timeout + minHedgeDelay
+		return
+	}
+	providerTime := r.findBaseRoundTrip(plan.ValueCount) + providerMargin
+	spareTime := r.findBaseRoundTrip(r.thresholds.Exclusion+r.thresholds.Faults) - providerTime
+	for plan.SpareCount < plan.ValueCount-1 && r.findBaseRoundTrip(plan.SpareCount+1) <= spareTime {
+		plan.SpareCount++
+	}
+	plan.SpareDelay = max(providerTime, r.findBaseRoundTrip(r.thresholds.Exclusion)-r.findBaseRoundTrip(plan.SpareCount))
 }
 
 // addWindows ends all windows at the same moment, when the last comparable member's reply is due. A version that the Read

@@ -188,6 +188,9 @@ func (s *simulation) drawPlan(kind operationKind) register.Plan {
 	plan.AskCount = drawElement(s.random, thresholds.Exclusion, thresholds.Exclusion+1, thresholds.WriteQuorum, thresholds.GroupSize)
 	plan.ValueCount = drawElement(s.random, 0, 1, thresholds.Vouch, thresholds.GroupSize)
 	plan.AsksPendingValues = s.drawBool(0.5)
+	if kind != kindPrepare && plan.ValueCount == thresholds.Vouch && plan.AsksPendingValues {
+		plan.SpareCount, plan.SpareDelay = thresholds.Faults, 10*time.Millisecond
+	}
 	plan.OmitsSupersededCommit = kind != kindCatchUpRead && s.drawBool(0.5)
 	plan.Silent = quorum.Set(s.random.Uint64() & s.random.Uint64())
 	if kind != kindCatchUpRead || s.drawBool(0.5) {

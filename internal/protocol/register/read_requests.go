@@ -13,8 +13,9 @@ func (r *Read) sendInitialReads() {
 		r.askRemainingMembers()
 		return
 	}
-	plan := r.group.Plan
-	r.sendReads(max(plan.AskCount, r.thresholds.Exclusion), plan.ValueCount)
+	plan := &r.group.Plan
+	r.sendReads(max(plan.AskCount, r.thresholds.Exclusion), plan.ValueCount-plan.SpareCount)
+	r.askSpareProviders()
 }
 
 func (r *Read) askRemainingMembers() {
@@ -34,7 +35,7 @@ func (r *Read) sendReads(askCount, valueCount int) {
 		if plan := &r.group.Plan; plan.Windows != nil && r.now == r.startedAt {
 			request.Window = plan.Windows[member]
 		}
-		value := r.chooseValueRequest(r.valueProviders.Len() < valueCount)
+		value := r.chooseValueRequest(r.valueProviders.Len() < valueCount && !r.isNextMemberSpare())
 		if !r.sendWithValue(member, value) {
 			continue
 		}
@@ -63,7 +64,9 @@ func (r *Read) requestEvidence() {
 				verified = c
 			}
 		case (r.options.IsRegular || r.isStable(c)) && !r.isHedged:
-			r.fetchContent(c)
+			if !r.awaitsFirstProviders() {
+				r.fetchContent(c)
+			}
 			return
 		case r.isRefused(c) && !r.isStable(c):
 		case unverified == nil || r.isRetried: // the vouchers of a lower one may no longer have its value

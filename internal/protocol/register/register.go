@@ -84,6 +84,9 @@ type Plan struct {
 	AskCount int
 	// ValueCount of them are asked for the value of their highest version.
 	ValueCount int
+	// The first SpareCount of those are asked for it only if the others have not supplied it after SpareDelay.
+	SpareCount int
+	SpareDelay time.Duration
 	HedgeDelay time.Duration
 	// ProviderDelay is the time for which a read awaits a small value from one member before it asks others too.
 	ProviderDelay time.Duration
