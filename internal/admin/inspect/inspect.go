@@ -3,7 +3,6 @@ package inspect
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -170,7 +169,9 @@ func (d decoder) decode(version wire.Version, stored []byte) Content {
 		return Content{}
 	}
 	content := Content{Version: version.String()}
-	if stored == nil {
+	if version.IsErasure() {
+		content.Deleted = true
+	} else if stored == nil {
 		content.ValueProblem = "value withheld"
 	} else if plaintext, err := d.keyring.Open(d.record, version, stored); err != nil {
 		content.ValueProblem = fmt.Sprintf("value does not decrypt: %v", err)
@@ -207,7 +208,7 @@ func (d decoder) describeReplica(member memberReply, voted *wire.Version) Replic
 
 func getVerdict(reply *wire.Reply, voted *wire.Version) string {
 	switch {
-	case !reply.ValueVersion.IsZero() && sha256.Sum256(reply.Value) != reply.ValueVersion.Digest:
+	case !reply.ValueVersion.IsZero() && !reply.ValueVersion.MatchesValue(reply.Value):
 		return VerdictCorrupt
 	case voted == nil:
 		return VerdictReplied

@@ -18,7 +18,7 @@ func (p *partitionRecovery) copyRecords(outcomes []*recordOutcome, pages []*wire
 	var transfers []*scan.Transfer
 	remaining := map[wire.RecordID]*recordOutcome{} // never iterated
 	for _, outcome := range outcomes {
-		if p.needsVerdict(outcome.inactive) {
+		if p.needsVerdict(outcome.inactive) || outcome.version.IsErasure() {
 			remaining[outcome.record] = outcome
 			if transfer := p.planTransfer(outcome, getCopies(pages, outcome.record)); transfer != nil {
 				transfers = append(transfers, transfer)
@@ -105,7 +105,11 @@ func (p *partitionRecovery) reportRecord(outcome *recordOutcome, c copies, value
 
 // copyToGroup commits selected, or a version that adopts it, and returns the members that hold the result.
 func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, selected remote.Copy) (holders quorum.Set, err error) {
-	if !p.isKnownStable(c, selected.Version) || outcome.outranksOthers {
+	if selected.Version.IsErasure() {
+		if err := p.stabilizeErasure(c, outcome.record, selected.Version); err != nil {
+			return 0, err
+		}
+	} else if !p.isKnownStable(c, selected.Version) || outcome.outranksOthers {
 		rule := p.getSourceRule().ExcludesHigherVersions
 		if outcome.verdict == VerdictMayBeStale {
 			rule = p.listsNoNewerVersion

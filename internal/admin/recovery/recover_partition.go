@@ -207,6 +207,10 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) 
 			outcome.ahead.Add(member)
 		}
 	}
+	if erasure, isErased := p.findErasure(c); isErased {
+		outcome.version, outcome.verdict, outcome.ahead = erasure, VerdictCurrent, 0
+		return outcome
+	}
 	if p.awaitsRestore() && p.needsVerdict(outcome.inactive) {
 		c, outcome.outranksOthers = p.omitOutrankedVersions(c.withoutSources(), outcome.version)
 	}

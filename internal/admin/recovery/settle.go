@@ -166,6 +166,9 @@ func (s *settlement) run() error {
 
 // settleRecord returns the record to service.
 func (s *settlement) settleRecord() (wire.Version, error) {
+	if erasure, isErased := s.findErasure(getCopies(s.pages, s.record)); isErased {
+		return erasure, s.settleErasure(erasure)
+	}
 	registerIDs, err := s.findUndecidedRegisters()
 	if err != nil {
 		return wire.Version{}, err

@@ -27,7 +27,7 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 	}
 	var listedIDs []wire.RecordID
 	for id, c := range s.iterateRelatedCopies {
-		if slices.Contains(s.options.KeyedIDs, id) {
+		if _, isErased := s.findErasure(c); isErased || slices.Contains(s.options.KeyedIDs, id) {
 			return id, true
 		}
 		version := s.findHighestVouched(c)

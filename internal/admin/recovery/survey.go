@@ -354,10 +354,10 @@ func listsNothingAbove(entry *wire.ListEntry, version wire.Version) bool {
 	return verdict.Covers(&wire.ListEntry{Committed: version}, entry)
 }
 
-// fetchCopy returns version with its bytes, from one of the servers that list it. The zero version has none.
+// fetchCopy returns version with its bytes, from one of the servers that list it. The zero version and an erasure have none.
 func (g *groupSurvey) fetchCopy(c copies, record wire.RecordID, version wire.Version) (fetched remote.Copy, isFound bool) {
-	if version.IsZero() {
-		return fetched, true
+	if version.IsZero() || g.clusterMap.ProvesErasure(record, version) {
+		return remote.Copy{Version: version}, true
 	}
 	var holders []cluster.Server
 	for index, server := range g.servers {

@@ -286,6 +286,9 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 	if r.losses[lower] != nil { // settle can reject a lost version's last, forged copy without a new generation.
 		return
 	}
+	if higher.IsErasure() {
+		return
+	}
 	table := r.decodeTable(higher)
 	isLost := func(entry requesttable.Entry) bool {
 		if slices.ContainsFunc(table.Entries, func(kept requesttable.Entry) bool { return isSameEntry(kept, entry) }) {

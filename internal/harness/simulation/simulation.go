@@ -105,6 +105,7 @@ type simulation struct {
 	ballots           Ballots
 	seed              uint64
 	mutation          Mutation
+	allowsLostWrites  bool // only a panic or a forgery is a violation
 	checksOnlyResults bool
 	hasLargeChanges   bool
 	hasPatches        bool
@@ -247,7 +248,8 @@ func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
 }
 
 func (s *simulation) reportViolation(kind ViolationKind, format string, arguments ...any) {
-	if s.violation == nil {
+	isIgnored := s.allowsLostWrites && kind != ViolationPanic && kind != ViolationForgedRead
+	if s.violation == nil && !isIgnored {
 		s.violation = &Violation{Seed: s.seed, Kind: kind, At: s.now, Description: fmt.Sprintf(format, arguments...)}
 	}
 }

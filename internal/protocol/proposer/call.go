@@ -13,7 +13,7 @@ import (
 // Write executes request. A false condition is a Result, and not an error.
 //
 // An error of request.Change is returned as it is. Every other error wraps register.ErrOutcomeUnknown
-// if the request may take effect, and register.ErrUnavailable otherwise.
+// if the request may take effect, and register.ErrErased or register.ErrUnavailable otherwise.
 func Write(env Environment, request Request) (Result, error) {
 	for {
 		c := newCall(env, request)
@@ -27,6 +27,8 @@ func Write(env Environment, request Request) (Result, error) {
 			return Result{}, register.SetOutcome(register.ErrOutcomeUnknown, err)
 		case errors.As(err, &failedChange): // It may wrap any error of another call.
 			return Result{}, failedChange.error
+		case errors.Is(err, register.ErrErased):
+			return Result{}, err
 		case errors.Is(err, ErrEntryEvicted):
 			return Result{}, register.SetOutcome(register.ErrOutcomeUnknown, err)
 		case !errors.Is(err, register.ErrGenerationChanged), c.finalError != nil:
@@ -47,6 +49,9 @@ func FenceRecord(env Environment, record wire.RecordID, restored ...requesttable
 	}
 	for c := newCall(env, Request{Record: record}); fenced.Version.IsZero(); {
 		prepared, err := c.prepareBallot()
+		if errors.Is(err, register.ErrErased) {
+			return prepared.Base, nil
+		}
 		if err == nil && prepared.IsPromised {
 			prepared.Base.Table = c.addRestoredRequests(prepared.Base, restored)
 			_, err = c.storeBase(&prepared, conclude)

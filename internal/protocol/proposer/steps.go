@@ -45,6 +45,9 @@ func (c *call) readRecord(options register.ReadOptions) (register.ReadResult, er
 	if err != nil {
 		return current, err
 	}
+	if current.Version.IsErasure() {
+		return current, register.ErrErased
+	}
 	return current, c.checkGeneration(&current)
 }
 
@@ -65,6 +68,10 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 		c.ticket.state = previousState // No member has seen the Prepare, and a release would make refusals expensive.
 	}
 	if err != nil {
+		return prepared, err
+	}
+	if prepared.Erasure != nil { // The refusal is final only once the erasure is stable.
+		prepared.Base, err = c.readRecord(register.ReadOptions{Erasure: prepared.Erasure})
 		return prepared, err
 	}
 	c.ticket.recordPrepare(&prepared)

@@ -62,6 +62,8 @@ type PrepareResult struct {
 	// a read with AlwaysCommits, and prepares again with IsPruned.
 	NeedsPruning bool
 
+	// Erasure, unless nil, is the record's erasure, which may not be stable yet. IsPromised is then false.
+	Erasure *wire.Version
 	// Contention is set unless IsPromised.
 	Contention Contention
 	// IsDeclined means that some member's queue has declined the request, and that IsPromised is false.

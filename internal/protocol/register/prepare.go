@@ -172,6 +172,10 @@ func (p *Prepare) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply
 func (p *Prepare) advance() {
 	r := &p.pages
 	r.wakeAt = 0
+	if r.erasure != nil {
+		p.finish(PrepareResult{Erasure: r.erasure})
+		return
+	}
 	if !p.hasBallot() {
 		p.selectBallot()
 	}

@@ -68,6 +68,7 @@ type Group struct {
 	Sender      Sender
 	Inspections InspectionCache     // may be nil
 	Tables      *requesttable.Cache // may be nil
+	Erasures    ErasureVerifier     // nil proves no erasure
 	Memory      UnvouchedMemory     // nil sets no limit
 	// Deadline, unless 0, is when the driver gives up. It only limits optional waits.
 	Deadline time.Duration

@@ -195,7 +195,11 @@ func (r *Replica) replayEntry(entry *storage.Entry, pending []pendingVersion) []
 	}
 	switch entry.Kind {
 	case storage.KindValue:
-		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, holding: acceptor.HoldingReplayed})
+		holding := acceptor.HoldingReplayed
+		if entry.Version.IsErasure() { // No removal and no promise can have excluded it.
+			holding = acceptor.HoldingDurable
+		}
+		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, holding: holding})
 	case storage.KindRemoval:
 		if r.log.Release(stored.location); len(pending) == 0 && committed.version.IsZero() {
 			p.committed.removeRecord(record)

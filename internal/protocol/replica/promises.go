@@ -40,6 +40,11 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 func (r *Replica) makePromise(
 	now time.Duration, p *partition, role pki.Role, request *wire.Request, decision turn, reply *wire.Reply,
 ) (selected storedVersion, status wire.Status) {
+	if p.holdsErasure(request.Record) { // The page shows the erasure, and nothing is promised.
+		reply.HasPage = request.Kind == wire.KindQuery
+		committed := p.committed.getVersion(request.Record)
+		return fillPage(reply, request, committed, p.pending[request.Record], viewOfWriter), wire.StatusOK
+	}
 	if !p.acceptor.HasFloor() {
 		return selected, wire.StatusNoFloor
 	}

@@ -41,6 +41,9 @@ func (r *Replica) markVersions(now time.Duration, p *partition, request *wire.Re
 	r.markCount++
 	pending := p.pending[request.Record]
 	for _, version := range request.Versions {
+		if version.IsErasure() {
+			continue // It is never abandoned.
+		}
 		if index, found := findPending(pending, version); found && pending[index].isDurable() && !r.mayBeInTransit(now, &pending[index]) {
 			if markNumber = r.markCount; pending[index].markNumber == 0 {
 				pending[index].markNumber = markNumber

@@ -66,6 +66,8 @@ func (r *Replica) inspectQueuedRecord(role pki.Role, request *wire.Request) (sta
 	switch {
 	case status != wire.StatusOK:
 		return state, status
+	case p.holdsErasure(request.Record):
+		return state, wire.StatusInvalid // No writer gets a turn again.
 	case !p.acceptor.HasFloor():
 		return state, wire.StatusNoFloor
 	}

@@ -311,6 +311,9 @@ func (p *catchUpPass) adoptVouchedVersion(found verdict.Difference, rule registe
 // commitResult returns once the target has committed the result of a read.
 func (p *catchUpPass) commitResult(found verdict.Difference, result register.ReadResult) error {
 	if result.Version.Less(found.Unconfirmed) {
+		if p.ClusterMap.ProvesErasure(found.Record, found.Unconfirmed) { // No recovery drops it, so a later pass completes it.
+			return scan.ErrUndecided
+		}
 		if err := p.checkTargetComplete(found); err != nil {
 			return err
 		}

@@ -89,6 +89,7 @@ func (s *Pager) ReadPage() (*verdict.Comparison, error) {
 	if page == nil {
 		return nil, fmt.Errorf("list partition %d: %w", s.Partition, ErrTooFewSources)
 	}
+	s.completeErasures(round.listings, page.End)
 	page.HasAllReplies = s.hasAllReplies(round)
 	if s.load != nil {
 		s.load.addSample(page.VouchedCount) // Liars cannot inflate that count, and so cannot lower the scan limit.

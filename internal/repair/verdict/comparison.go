@@ -256,3 +256,11 @@ func selectCompleteEntries(listings []*wire.Reply, entries []*wire.ListEntry) []
 	}
 	return complete
 }
+
+// GetHighestVersion returns the highest version that entry lists, which is zero if it lists none.
+func GetHighestVersion(entry *wire.ListEntry) wire.Version {
+	if count := len(entry.Pending); count > 0 {
+		return entry.Pending[count-1]
+	}
+	return entry.Committed
+}

@@ -1,0 +1,16 @@
+package replica
+
+import "pickett.example/maskstore/internal/protocol/wire"
+
+// This file has the server's rules for erasures (docs/protocol.md, "Erasures").
+
+// holdsErasure includes an erasure that awaits fsync. The caller holds p.mutex.
+func (p *partition) holdsErasure(record wire.RecordID) bool {
+	committed := p.committed.getVersion(record)
+	return getHighestVersion(&committed.version, p.pending[record]).IsErasure()
+}
+
+// isForgedErasure reports whether request uploads an erasure that the administrator has not signed.
+func (r *Replica) isForgedErasure(request *wire.Request) bool {
+	return request.Version.IsErasure() && !r.Map().ProvesErasure(request.Record, request.Version)
+}
