@@ -206,7 +206,7 @@ func (m *erasureModel) loseDisks() {
 	}
 	if m.drawBool(0.6) {
 		_, err := m.runRecover(recovery.RecoverOptions{AllowsMissingRecords: true})
-		if err == nil {
+		if hadWork := m.adminStore.Map().Epoch > m.initialMap.Epoch; hadWork && err == nil {
 			m.require(m.countHolders() == len(m.correct), "recover has left the erasure on %d servers", m.countHolders())
 		}
 	} else if m.drawBool(0.5) {

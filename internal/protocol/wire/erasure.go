@@ -49,4 +49,6 @@ func (v *Version) GetErasureSignature() (signature ErasureSignature) {
 }
 
 // IsErasure reports whether v has the form of an erasure, or is ErasureETag. It does not verify the signature.
-func (v Version) IsErasure() bool { return v.Counter == erasureCounter && v.Sequence == erasureSequence }
+func (v Version) IsErasure() bool {
+	return v.Counter == erasureCounter && v.Sequence == erasureSequence
+}
