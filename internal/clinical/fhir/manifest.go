@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -58,6 +59,7 @@ type manifestJSON struct {
 	Deleted         []ManifestFile  `json:"deleted"`
 	Error           []ManifestFile  `json:"error"`
 	Outcome         []ManifestFile  `json:"outcome"` // the name of error from version 4 of the Bulk Data guide
+	OrganizedBy     string          `json:"outputOrganizedBy"`
 	Link            []struct {
 		Relation string `json:"relation"`
 	} `json:"link"`
@@ -66,8 +68,7 @@ type manifestJSON struct {
 
 // descriptiveMembers are the other members of a manifest that are known to say nothing about missing resources.
 var descriptiveMembers = []string{
-	"extension", "manifestType", "message", "outputFormat", "outputOrganizedBy", "outputOrganizedByDetail",
-	"requiresAccessToken", "secure",
+	"extension", "manifestType", "message", "outputFormat", "outputOrganizedByDetail", "requiresAccessToken", "secure",
 }
 
 // checkOtherMembers refuses an unknown member that has content, because it may say that the export is partial.
@@ -120,7 +121,7 @@ func decodeManifest(input io.Reader) (decoded manifestJSON, err error) {
 				"export without allowPartialManifests")
 		}
 	}
-	return decoded, checkOtherMembers(decoded.OtherMembers)
+	return decoded, cmp.Or(checkOrganization("outputOrganizedBy", decoded.OrganizedBy), checkOtherMembers(decoded.OtherMembers))
 }
 
 func parseManifest(input io.Reader, directory, baseURL string) (manifest Manifest, err error) {

@@ -28,9 +28,10 @@ type Request struct {
 	// server's base URL, or select one patient on a server that ignores letter case. It is empty for every other path.
 	PossiblePatientID string
 
-	operationURL string   // without the query
-	groupID      string   // empty unless the export has only the members of a Group
-	filters      []string // the queries of _typeFilter, sorted
+	operationURL  string // without the query
+	hasParameters bool
+	groupID       string   // empty unless the export has only the members of a Group
+	filters       []string // the queries of _typeFilter, sorted
 }
 
 // SelectsGroup reports whether the export has only the members of a Group.
@@ -39,13 +40,20 @@ func (r Request) SelectsGroup() bool { return r.groupID != "" }
 // HasURL reports whether the request is known. Newer versions of the Bulk Data guide let a manifest omit it.
 func (r Request) HasURL() bool { return r.operationURL != "" }
 
-// SetURL supplies the request that a manifest omits. baseURL is as in LoadManifest.
-func (r *Request) SetURL(requestURL, baseURL string) (err error) {
-	if r.HasURL() {
-		return errors.New("the manifest has a request, so omit the flag")
+// SetURL supplies the request that a manifest omits, or the parameters that the manifest of a POST request omits.
+// baseURL is as in LoadManifest.
+func (r *Request) SetURL(requestURL, baseURL string) error {
+	stated, err := parseRequest(requestURL, baseURL)
+	switch {
+	case err != nil:
+		return err
+	case r.hasParameters:
+		return errors.New("the manifest's request has parameters, so omit the flag")
+	case r.HasURL() && stated.operationURL != r.operationURL:
+		return fmt.Errorf("the URL is %.256q, expected the manifest's request %.256q with the parameters", requestURL, r.operationURL)
 	}
-	*r, err = parseRequest(requestURL, baseURL)
-	return err
+	*r = stated
+	return nil
 }
 
 // HasFilter reports whether the request has a _typeFilter.
@@ -99,6 +107,9 @@ func (r Request) selectFilters(resourceType string) []string {
 func (r Request) hashFilters(filters []string) uint64 {
 	return max(xxh3.HashString(strings.Join(append([]string{r.groupID}, filters...), "\n")), 1)
 }
+
+// coreDefinitionPrefix begins the absolute URI of a resource type, which version 4 of the Bulk Data guide allows in _type.
+const coreDefinitionPrefix = "http://hl7.org/fhir/StructureDefinition/"
 
 // filterSeparatorPattern matches the comma between two queries of _typeFilter, but none within a query.
 var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
@@ -179,6 +190,11 @@ func checkParameters(parameters url.Values) error {
 		return errors.New("with allowPartialManifests, the manifest may be only the last page of the export; export without it, " +
 			"or, once the saved manifest lists the files of all pages, remove the parameter from it")
 	}
+	for _, resourceType := range parameters["organizeOutputBy"] {
+		if err := checkOrganization("organizeOutputBy", resourceType); err != nil {
+			return err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if !slices.Contains(knownParameters, name) {
 			return fmt.Errorf("the parameter %.64q is unknown, and may restrict the export; export without it, or, if "+
@@ -188,9 +204,19 @@ func checkParameters(parameters url.Values) error {
 	return nil
 }
 
+// checkOrganization refuses output that is organized by another type than Patient, because a server may then omit each
+// resource that references none of that type. name is that of the parameter or of the manifest's member.
+func checkOrganization(name, resourceType string) error {
+	if resourceType == "" || resourceType == patientType {
+		return nil
+	}
+	return fmt.Errorf("%s is %.64q, so the export may lack each resource that references no such resource; "+
+		"export without it, or with the value Patient", name, resourceType)
+}
+
 func parseRequest(requestURL, baseURL string) (request Request, err error) {
 	operation, query, _ := strings.Cut(requestURL, "?")
-	request.operationURL = operation
+	request.operationURL, request.hasParameters = operation, query != ""
 	if err := request.parsePath(baseURL); err != nil {
 		return request, err
 	}
@@ -204,7 +230,7 @@ func parseRequest(requestURL, baseURL string) (request Request, err error) {
 	}
 	parameters["_until"] = append(parameters["_until"], parameters["_till"]...)
 	for resourceType := range strings.SplitSeq(strings.Join(parameters["_type"], ","), ",") {
-		resourceType = strings.Trim(resourceType, " +")
+		resourceType = strings.TrimPrefix(strings.Trim(resourceType, " +"), coreDefinitionPrefix)
 		if IsValidType(resourceType) {
 			request.Types = append(request.Types, resourceType)
 		} else if resourceType != "" {

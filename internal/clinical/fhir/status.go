@@ -39,19 +39,21 @@ func ParseExcludedStatuses(texts []string) (ExcludedStatuses, error) {
 	return excluded, nil
 }
 
-// excludesResource checks the member status, and the two coded statuses that an allergy or a condition has instead.
 func (e ExcludedStatuses) excludesResource(resourceType string, members rawjson.Object) bool {
-	statuses := e[resourceType]
-	if len(statuses) == 0 {
-		return false
-	}
-	isExcluded := slices.Contains(statuses, members.GetString("status"))
+	isExcluded := func(status string) bool { return slices.Contains(e[resourceType], status) }
+	return len(e[resourceType]) > 0 && slices.ContainsFunc(listStatuses(members), isExcluded)
+}
+
+// listStatuses returns the member status, and the two coded statuses that an allergy or a condition has instead.
+func listStatuses(members rawjson.Object) []string {
+	statuses := []string{members.GetString("status")}
 	for _, name := range []string{"clinicalStatus", "verificationStatus"} {
 		for _, element := range rawjson.SplitArray(rawjson.SplitObject(members.GetValue(name)).GetValue("coding")) {
 			coding := rawjson.SplitObject(element)
-			isStandard := strings.HasPrefix(coding.GetString("system"), "http://terminology.hl7.org/CodeSystem/")
-			isExcluded = isExcluded || (isStandard && slices.Contains(statuses, coding.GetString("code")))
+			if strings.HasPrefix(coding.GetString("system"), "http://terminology.hl7.org/CodeSystem/") {
+				statuses = append(statuses, coding.GetString("code"))
+			}
 		}
 	}
-	return isExcluded
+	return statuses
 }

@@ -6,9 +6,12 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/bulk/bulktest"
 	"pickett.example/maskstore/internal/clinical/fhirimport/ledger"
+	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 	"pickett.example/maskstore/internal/records/envelope"
 )
 
@@ -87,5 +90,12 @@ func setFields(value reflect.Value, count *int) {
 		value.SetString(fmt.Sprint("text", number))
 	default:
 		value.Set(reflect.ValueOf(number).Convert(value.Type()))
+	}
+}
+
+func TestResolutionHashIsStable(t *testing.T) {
+	conflict := merge.Conflict{Key: "k", Resource: "r", Reason: merge.ReasonBothChanged, Digests: "d", Alternatives: "a"}
+	if actual, expected := hashResolution(conflict, merge.TakeSource), xxh3.HashString("{k r both-changed d a } 2"); actual != expected {
+		t.Errorf("hashResolution = %x, expected %x", actual, expected)
 	}
 }

@@ -202,7 +202,7 @@ func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
 	}
 	for conflict, resolution := range r.options.Resolutions {
 		if !r.plan.HasExport() {
-			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))
+			next.ResolutionHash += hashResolution(conflict, resolution)
 		}
 		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
 	}
@@ -210,6 +210,11 @@ func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
 		next.ResolutionHash += xxh3.HashString(sourceID)
 	}
 	return next, cmp.Or(r.checkUnfinishedBindingChange(next), r.checkInterruptedImports(next))
+}
+
+// hashResolution is part of the stored format, because it identifies an interrupted run.
+func hashResolution(c merge.Conflict, resolution merge.Resolution) uint64 {
+	return xxh3.HashString(fmt.Sprintf("{%s %s %s %s %s } %d", c.Key, c.Resource, c.Reason, c.Digests, c.Alternatives, resolution))
 }
 
 // planImport decides the bindings, and then compares the export with the source's ledgers. It completes next.

@@ -22,6 +22,7 @@ const (
 	ReasonOutOfDate          Reason = "out-of-date"         // a list or a chart lacks a change of an earlier export
 	ReasonIdentity           Reason = "identity"            // nothing shows that the source's patient is the chart's person
 	ReasonPatientMerged      Reason = "patient-merged"      // the source has merged the patient with another
+	ReasonDuplicateEntry     Reason = "duplicate-entry"     // a client's entry has the identifier of the resource
 	ReasonIncompleteResource Reason = "incomplete-resource" // the source has not supplied all of a resource
 	ReasonUnusableRecord     Reason = "unusable-record"     // the record cannot take the source's resources
 	ReasonUnfinishedRun      Reason = "unfinished-run"      // a command has not done all of its work
@@ -35,6 +36,8 @@ const (
 	DetailUnstored          = "the list lacks resources that it could not take earlier; import them again"
 	DetailPatientRemoved    = "the list has lost the entries of a patient whom the source has removed or withheld, but whose Patient stays"
 	DetailPatientAhead      = "the list was emptied after a restore, but its Patient is from a later run; repeat the imports since the backup"
+	DetailEqualCopy         = "a client's entry has the same identifier; set that entry to entered-in-error"
+	DetailDifferentCopy     = "a client's entry has the same identifier, but another status or content; set that entry to entered-in-error"
 	DetailNotBundle         = "the value is not a FHIR Bundle; correct or delete the record"
 	DetailTooLarge          = "the merged list would exceed 4 MiB"
 	DetailUndecryptable     = "the secrets do not decrypt the record"

@@ -39,7 +39,8 @@ func (m *merger) resolveIncomplete(name fhir.Name, statement Statement) (Stateme
 // withholdsChange reports whether the list may lack a resource, an update or a removal of the source while c is open.
 func (c Conflict) withholdsChange() bool {
 	reasons := []Reason{ReasonBothChanged, ReasonUnknownHistory, ReasonUnknownOrder, ReasonOutOfDate}
-	return slices.Contains(reasons, c.Reason) || c.Detail == DetailIncomplete || c.Detail == DetailMedicationVersion
+	details := []string{DetailIncomplete, DetailMedicationVersion, DetailDifferentCopy}
+	return slices.Contains(reasons, c.Reason) || slices.Contains(details, c.Detail)
 }
 
 // updateIncompleteMark sets or clears the source's mark, once the merge has reported every other conflict.

@@ -43,6 +43,8 @@ type Checks struct {
 	TakenMedications, StaleMedications []fhir.Name
 	// StatedLinks has fhir.ListMergedPatients of the export's Patients of this chart, whether or not the list takes them.
 	StatedLinks map[fhir.Name][]string
+	// ExcludedIdentifiers has fhir.ListIdentifiers of the export's resources that have an excluded status.
+	ExcludedIdentifiers map[fhir.Name][]string
 }
 
 // Source is the part of Input that is the same for every list of a run.
@@ -261,6 +263,7 @@ func (m *merger) mergeRows() {
 	}
 	m.checkMedicationVersions()
 	m.checkMergedPatients()
+	m.checkClientCopies()
 	m.checkRemovedPatient()
 	m.checkLaterPatient()
 	m.checkTruncation()

@@ -43,8 +43,10 @@ type item struct {
 	state order.SourceState
 	owner fhir.SourcePatient // of a line of the export, the hash of the source's ID of its first patient
 	keys  []string           // in a list's item of a line, fhir.Resource.MappedPatients instead
-	text  []byte
+	text  []byte             // with flagExcluded, only the identifiers, joined by identifierSeparator
 }
+
+const identifierSeparator = "\x00"
 
 const itemHeaderBytes = 4 + 13*8 + 12 + 4 + 4
 

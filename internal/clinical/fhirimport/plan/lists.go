@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 
 	"pickett.example/maskstore/internal/clinical/fhir"
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
@@ -138,6 +139,13 @@ func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 		list.Departures = append(list.Departures, departure)
 	}
 	if !hasChange || len(next.text) == 0 {
+		return
+	}
+	if next.flags&flagExcluded != 0 {
+		if list.Checks.ExcludedIdentifiers == nil {
+			list.Checks.ExcludedIdentifiers = map[fhir.Name][]string{}
+		}
+		list.Checks.ExcludedIdentifiers[name] = strings.Split(string(next.text), identifierSeparator)
 		return
 	}
 	if change := &list.Changes[len(list.Changes)-1]; change.Digest == next.state.Digest && change.Text == nil {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -223,6 +224,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 	switch {
 	case resource.IsExcluded:
 		named.flags |= flagExcluded
+		named.text = []byte(strings.Join(fhir.ListIdentifiers(resource.Text), identifierSeparator))
 		p.Summary.ExcludedCount++
 		listKeys = nil // decideResource gives those lists a removal
 	case resource.IsIncomplete:
