@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -21,6 +22,7 @@ const (
 	hotValueBytes   = 2048
 	slowRoundTrip   = 400 * time.Millisecond
 	restartInterval = 4 * time.Second
+	stallOffset     = time.Second
 )
 
 // hotWorkload is the load on one record of a group of ten. The rates are per second.
@@ -39,11 +41,25 @@ type hotWorkload struct {
 	isLocal                       bool          // divides the round trips by 20
 	serverMegabits                int           // per second; 0 for no limit
 	clockSkew                     time.Duration // the largest difference between two workstations' clocks
+
+	hasSecondLiar bool
+	hasRequestIDs bool // in the patches and the conditional writes
+	updateRate    float64
+	patchBytes    int
+	valueBytes    int           // 0 means hotValueBytes
+	stall         time.Duration // of three members, from stallOffset on
+	// With allowsFailures, a failed operation is no error. Its latency is in hotResult.failures.
+	allowsFailures bool
+	// measuredFrom omits the operations that arrive earlier from the latencies.
+	measuredFrom time.Duration
 }
 
 // hotResult has the latencies of a hotWorkload in ms, and the messages of its reads in both directions.
 type hotResult struct {
-	reads, puts, edits []float64
+	reads, puts, edits, failures []float64
+	// appliedCount counts the measured edits that were no conflict. writerMessageCount includes the reads of edits.
+	appliedCount, writerMessageCount int
+	receivedBytes                    int // by the readers
 	// limits has the round trip to the q-th nearest correct member, for each read.
 	limits                                     []float64
 	secondRoundCount, messageCount, frameBytes int
@@ -56,6 +72,7 @@ type hotRecordModel struct {
 	// The readers never write, so that their messages can be counted.
 	readers, writers []*workstation
 	correct          []*server
+	startedAt        time.Duration
 	endsAt           time.Duration
 	runningCount     int
 	result           hotResult
@@ -63,6 +80,7 @@ type hotRecordModel struct {
 
 func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
 	m := &hotRecordModel{loadScript: newLoadScript(t, seed, groupTopology, 1), workload: workload}
+	m.workload.valueBytes = cmp.Or(workload.valueBytes, hotValueBytes)
 	m.network.meanJitter = 100 * time.Microsecond
 	m.startServerMaintenance()
 	m.startAgent(agent.Options{})
@@ -77,7 +95,9 @@ func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
 		}
 	}
 	if workload.isEdited {
-		m.measureCalls(m.writers[0].newQueuedUpdate(m.records[0]).start(0).progress)
+		firstEdit := m.writers[0].newQueuedUpdate(m.records[0])
+		firstEdit.valueBytes = workload.valueBytes
+		m.measureCalls(firstEdit.start(0).progress)
 	}
 	// Every workstation has measured its round trips, but has not heard of the faults or of the latest inspections.
 	for _, w := range slices.Concat(m.readers, m.writers) {
@@ -123,6 +143,15 @@ func (m *hotRecordModel) injectFaults() {
 		m.adversary.selectStrategy = func(*call) strategy { return useBehavior }
 		m.correct = m.correct[1:]
 	}
+	if m.workload.hasSecondLiar {
+		m.makeByzantine(m.correct[0])
+		m.correct = m.correct[1:]
+	}
+	if stalledAt := m.now + stallOffset; m.workload.stall > 0 {
+		m.addRule(dropMessage, func(sent message) bool {
+			return m.now >= stalledAt && m.now < stalledAt+m.workload.stall && slices.Contains(m.correct[:3], sent.server)
+		})
+	}
 	if paused := m.correct[0]; m.workload.hasPausedServer {
 		m.addRule(dropMessage, func(sent message) bool { return sent.server == paused })
 		m.correct = m.correct[1:]
@@ -149,24 +178,41 @@ func (m *hotRecordModel) injectFaults() {
 
 func (m *hotRecordModel) countMessage(sent message) {
 	isReader := sent.host.workstation != nil && (sent.host.index-m.readers[0].index)%2 == 0
+	if m.now < m.startedAt+m.workload.measuredFrom {
+		return
+	}
 	if !isReader {
+		m.result.writerMessageCount++
 		return
 	}
 	m.result.messageCount++
 	if sent.reply != nil {
-		m.result.frameBytes += len(wire.AppendReply(nil, sent.reply))
+		replyBytes := len(wire.AppendReply(nil, sent.reply))
+		m.result.frameBytes += replyBytes
+		m.result.receivedBytes += replyBytes
 	} else {
 		m.result.frameBytes += len(wire.AppendRequest(nil, sent.request))
 	}
 }
 
 func (m *hotRecordModel) startLoad() {
+	m.startedAt = m.now
 	m.endsAt = m.now + m.workload.duration
 	m.scheduleArrivals(m.workload.readRate, m.startRead)
 	m.scheduleArrivals(m.workload.putRate, func() { m.startPut(drawElement(m.random, m.writers...), func() {}) })
 	m.scheduleArrivals(m.workload.editRate, func() { m.startEdit(drawElement(m.random, m.writers...), func() {}) })
 	m.scheduleArrivals(m.workload.patchRate, func() {
 		call := drawElement(m.random, m.writers...).newPatchCall(m.records[0])
+		call.paddingBytes = m.workload.patchBytes
+		call.valueBytes = m.workload.valueBytes
+		if m.workload.hasRequestIDs {
+			call.repetition = &repetition{id: m.random.Uint64() | 1}
+			call.isNeverRepeated = true
+		}
+		m.measureLatency(call.start(operationTimeout).progress, &m.result.edits, func() {})
+	})
+	m.scheduleArrivals(m.workload.updateRate, func() {
+		call := drawElement(m.random, m.writers...).newQueuedUpdate(m.records[0])
 		m.measureLatency(call.start(operationTimeout).progress, &m.result.edits, func() {})
 	})
 	for _, w := range m.writers[:m.workload.burstWriterCount] {
@@ -197,11 +243,21 @@ func (m *hotRecordModel) measureLatency(e *execution, latencies *[]float64, onDo
 	startedAt := m.now
 	m.runningCount++
 	e.onDone = func() {
-		if e.err != nil && !errors.Is(e.err, errConflict) {
+		hasFailed := e.err != nil && !errors.Is(e.err, errConflict)
+		if hasFailed && !m.workload.allowsFailures {
 			m.t.Errorf("a %s has failed: %v", e.kind, e.err)
 		}
 		m.runningCount--
-		*latencies = append(*latencies, (m.now-startedAt).Seconds()*1000)
+		switch latency := (m.now - startedAt).Seconds() * 1000; {
+		case startedAt < m.startedAt+m.workload.measuredFrom:
+		case hasFailed:
+			m.result.failures = append(m.result.failures, latency)
+		default:
+			*latencies = append(*latencies, latency)
+			if latencies == &m.result.edits && e.err == nil {
+				m.result.appliedCount++
+			}
+		}
 		onDone()
 	}
 }
@@ -224,7 +280,7 @@ func (m *hotRecordModel) startRead() {
 }
 
 func (m *hotRecordModel) startPut(w *workstation, onDone func()) {
-	e := w.newWrite(m.records[0], hotValueBytes)
+	e := w.newWrite(m.records[0], m.workload.valueBytes)
 	m.measureLatency(e, &m.result.puts, onDone)
 	e.start(operationTimeout)
 }
@@ -234,7 +290,10 @@ func (m *hotRecordModel) startEdit(w *workstation, onDone func()) {
 	read := w.newRead(m.records[0], register.ReadOptions{})
 	m.measureLatency(read, new([]float64), func() {
 		call := w.newConditionalCall(m.records[0], &read.version)
-		call.valueBytes = hotValueBytes
+		call.valueBytes = m.workload.valueBytes
+		if m.workload.hasRequestIDs {
+			call.repetition = m.newRepetition(m.records[0], false)
+		}
 		m.measureLatency(call.start(operationTimeout).progress, &m.result.edits, onDone)
 	})
 	read.start(operationTimeout)
@@ -280,13 +339,13 @@ var hotWorkloads = []hotWorkload{
 
 // BenchmarkHotRecordModel reports simulated times. Each iteration adds a seed to them.
 func BenchmarkHotRecordModel(b *testing.B) {
-	for _, workload := range hotWorkloads {
+	for _, workload := range slices.Concat(hotWorkloads, hottestWorkloads) {
 		b.Run(workload.name, func(b *testing.B) {
 			var total hotResult
 			for seed := uint64(0); b.Loop(); seed++ {
 				total.add(runHotWorkload(b, seed, workload))
 			}
-			for name, latencies := range map[string][]float64{"read": total.reads, "put": total.puts, "edit": total.edits} {
+			for name, latencies := range map[string][]float64{"read": total.reads, "put": total.puts, "edit": total.edits, "failure": total.failures} {
 				if len(latencies) > 0 {
 					b.ReportMetric(computeQuantile(latencies, 0.5), name+"-p50-ms")
 					b.ReportMetric(computeQuantile(latencies, 0.99), name+"-p99-ms")
@@ -298,7 +357,13 @@ func BenchmarkHotRecordModel(b *testing.B) {
 			b.ReportMetric(100*float64(total.secondRoundCount)/readCount, "second-round-%")
 			b.ReportMetric(float64(total.messageCount)/readCount, "messages/read")
 			b.ReportMetric(float64(total.frameBytes)/1000/readCount, "kB/read")
-			b.ReportMetric(float64(len(total.puts)+len(total.edits))/workload.duration.Seconds()/float64(b.N), "writes/s")
+			b.ReportMetric(float64(total.receivedBytes)/1000/readCount, "received-kB/read")
+			writeCount := float64(len(total.puts) + len(total.edits))
+			seconds := (workload.duration - workload.measuredFrom).Seconds() * float64(b.N)
+			b.ReportMetric(float64(total.writerMessageCount)/(writeCount+float64(len(total.failures))), "messages/write")
+			b.ReportMetric(writeCount/seconds, "writes/s")
+			b.ReportMetric(float64(total.appliedCount)/seconds, "applied-edits/s")
+			b.ReportMetric(float64(len(total.failures))/seconds, "failures/s")
 		})
 	}
 }
@@ -307,6 +372,10 @@ func (r *hotResult) add(other hotResult) {
 	r.reads = append(r.reads, other.reads...)
 	r.puts = append(r.puts, other.puts...)
 	r.edits = append(r.edits, other.edits...)
+	r.failures = append(r.failures, other.failures...)
+	r.appliedCount += other.appliedCount
+	r.writerMessageCount += other.writerMessageCount
+	r.receivedBytes += other.receivedBytes
 	r.limits = append(r.limits, other.limits...)
 	r.secondRoundCount += other.secondRoundCount
 	r.messageCount += other.messageCount

@@ -41,6 +41,10 @@ type patchCall struct {
 	*queuedCall
 	// isRefused is the patch's test, on a hash of everything that the record then contains.
 	isRefused func(state uint64) bool
+	// paddingBytes follow the index in the patch.
+	paddingBytes int
+	// isNeverRepeated ends a call with a repetition after its first copy.
+	isNeverRepeated bool
 
 	lastRefusal uint16 // of the last document to which the caller itself applied the patch
 	// startedAt and endedAt count the history's events. endedAt is 0 unless the call has a result.
@@ -79,7 +83,7 @@ func (c *patchCall) run() {
 	s.tracef("%s starts patch %d of %v", c.host.name, index, r)
 	r.historyClock++
 	r.patches, c.startedAt = append(r.patches, c), r.historyClock
-	patch := binary.BigEndian.AppendUint32(nil, uint32(index))
+	patch := append(binary.BigEndian.AppendUint32(nil, uint32(index)), make([]byte, c.paddingBytes)...)
 	result, err := c.runCopies(patch)
 	if c.host.err != nil {
 		return
@@ -112,7 +116,7 @@ func (c *patchCall) runCopies(patch []byte) (patchResult, error) {
 	}
 	c.repetition.startedAt = c.startedAt
 	result, err := c.runPatch(patch)
-	if !isInterruption(err) || c.host.err != nil || c.host.sim.getGeneration(c.record) != 0 {
+	if !isInterruption(err) || c.isNeverRepeated || c.host.err != nil || c.host.sim.getGeneration(c.record) != 0 {
 		return result, err
 	}
 	c.hasCrashed = false
@@ -146,7 +150,7 @@ func (b *batch) applyPatch(patch []byte) (refusal uint16) {
 
 func (b *batch) sealValue(successor wire.Version) []byte {
 	r := b.proposer.record
-	value := b.proposer.host.sim.createValue(r, 0)
+	value := b.proposer.host.sim.createValue(r, b.proposer.valueBytes)
 	copy(value, "doc")
 	if !b.exists {
 		copy(value, tombstonePrefix)
