@@ -36,6 +36,9 @@ func (e *environment) SendTicket(request *wire.Request) proposer.TicketAnswers {
 	return answers
 }
 
+// RequiresRelease8 implements proposer.Environment.
+func (e *environment) RequiresRelease8() bool { return e.store.coordinator.Map().RequiresRelease8() }
+
 // RepeatTicket implements proposer.Environment.
 func (e *environment) RepeatTicket(request *wire.Request, interval time.Duration, count int) (stop func()) {
 	return e.repeatInBackground(func() { e.SendTicket(request) }, interval, count)

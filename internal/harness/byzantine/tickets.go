@@ -27,6 +27,9 @@ func (e *exchange) answerTicket(request *wire.Request) {
 func (e *exchange) alterTicket(ticket wire.TicketReply) *wire.TicketReply {
 	switch e.behavior {
 	case Stale, NotFound, WithholdValue, WrongRecord:
+		if e.behavior == WithholdValue && e.request.Ticket.Action == wire.TicketJoin {
+			return &wire.TicketReply{State: wire.TicketRefused}
+		}
 		// Every waiting writer is told that it is next, and no announcement is passed on.
 		return &wire.TicketReply{State: wire.TicketIsNext, HasAnnouncement: true}
 	case Forge, FalseCommit, Inflate, Equivocate:

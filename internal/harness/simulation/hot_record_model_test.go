@@ -81,6 +81,7 @@ type hotRecordModel struct {
 func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
 	m := &hotRecordModel{loadScript: newLoadScript(t, seed, groupTopology, 1), workload: workload}
 	m.workload.valueBytes = cmp.Or(workload.valueBytes, hotValueBytes)
+	m.queues.mayBeFull = workload.allowsFailures
 	m.network.meanJitter = 100 * time.Microsecond
 	m.startServerMaintenance()
 	m.startAgent(agent.Options{})
@@ -270,9 +271,9 @@ func (m *hotRecordModel) startRead() {
 	}
 	slices.Sort(roundTrips)
 	m.result.limits = append(m.result.limits, roundTrips[m.thresholds.WriteQuorum-1].Seconds()*1000)
-	e := w.newRead(m.records[0], register.ReadOptions{})
+	e, isMeasured := w.newRead(m.records[0], register.ReadOptions{}), m.now >= m.startedAt+m.workload.measuredFrom
 	m.measureLatency(e, &m.result.reads, func() {
-		if e.Trace.Rounds > 1 {
+		if e.Trace.Rounds > 1 && isMeasured {
 			m.result.secondRoundCount++
 		}
 	})

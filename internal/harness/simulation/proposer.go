@@ -202,6 +202,9 @@ func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, er
 		c.host.sim.counts[CountFullTables]++
 		return result, fmt.Errorf("%w: %w", err, errExplained)
 	}
+	if errors.Is(err, proposer.ErrQueueFull) && c.host.sim.queues.mayBeFull {
+		return result, fmt.Errorf("%w: %w", err, errExplained)
+	}
 	result.ETag = c.record.completeETag(result.ETag)
 	if err == nil && !result.Outcome.IsSuccess() {
 		c.record.endAccess(read, result.ETag)

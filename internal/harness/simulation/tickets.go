@@ -27,6 +27,9 @@ func (c *proposerCall) SendTicket(request *wire.Request) proposer.TicketAnswers 
 	return c.sendTicketToMembers(request, sendCount)
 }
 
+// RequiresRelease8 implements proposer.Environment.
+func (c *proposerCall) RequiresRelease8() bool { return c.host.store.Map().RequiresRelease8() }
+
 // RepeatTicket implements proposer.Environment.
 func (c *proposerCall) RepeatTicket(request *wire.Request, interval time.Duration, count int) (stop func()) {
 	return c.repeatInBackground(func() { c.sendTicketToMembers(request, noCrash) }, interval, count)
@@ -141,7 +144,7 @@ func (c *patchCall) isRefusedWithoutChange(etag wire.Version, refusal uint16) bo
 func (a *adversary) inventTicketReply(request *wire.Request) *wire.TicketReply {
 	r := a.sim.getRecord(request.Record)
 	reply := &wire.TicketReply{
-		State:           wire.TicketState(a.random.IntN(int(wire.TicketPassed) + 1)),
+		State:           wire.TicketState(a.random.IntN(int(wire.TicketRefused) + 1)),
 		HasAnnouncement: true,
 		Version:         a.drawWrite(r).version,
 		Outcome:         uint32(drawElement(a.random, requesttable.Applied, requesttable.Replaced, requesttable.Conflict)),

@@ -89,7 +89,7 @@ func (c *call) recordFailure(reported register.Contention) {
 	// The limit removes a past delay, which the mean may still include.
 	c.ticket.quorumRoundTrip = min(reported.QuorumRoundTrip, max(c.contention.attemptDuration, 0))
 	// RoundTime follows only the lookups, which a client that only edits never sends. A poll must outlast its replies.
-	c.contention.roundTime = max(reported.RoundTime, min(c.ticket.quorumRoundTrip, wire.MaxTicketWindow/2)*5/4)
+	c.contention.roundTime = max(reported.RoundTime, min(c.ticket.quorumRoundTrip, minPollInterval)*5/4)
 	c.ticket.endRenewals()
 	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
 	c.rankByAttempt()
@@ -100,6 +100,9 @@ func (c *call) waitForTurn() (*Result, error) {
 	result, reached, err := c.waitInQueue()
 	if result != nil || err != nil || reached == verdictNext {
 		return result, err
+	}
+	if reached == verdictRefused {
+		return nil, ErrQueueFull
 	}
 	if reached == verdictUnavailable {
 		// A writer that reaches only some members must not keep the others waiting there.

@@ -13,6 +13,9 @@ var ErrEntryEvicted = errors.New("the record no longer shows whether the request
 var ErrTableFull = errors.New("the record has reached its limit of request IDs in 15 minutes; " +
 	"repeat the request later, or make it conditional on one version")
 
+// ErrQueueFull accompanies register.ErrUnavailable if the record's queue of writers has refused the call.
+var ErrQueueFull = errors.New("the record has more waiting writers than it serves in a second; repeat the request later")
+
 var errCounterExhausted = errors.New("the record's version counter is at its maximum")
 
 // changeError marks an error of Request.Change.

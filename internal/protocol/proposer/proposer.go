@@ -22,6 +22,8 @@ type Environment interface {
 	SendTicket(request *wire.Request) TicketAnswers
 	// RepeatTicket sends request count times in the background, each time after interval. None is sent once stop has returned.
 	RepeatTicket(request *wire.Request, interval time.Duration, count int) (stop func())
+	// RequiresRelease8 is that of the current cluster map.
+	RequiresRelease8() bool
 	// Sleep returns an error if the call is canceled, or reaches its deadline, within duration.
 	Sleep(duration time.Duration) error
 	// Now returns the wall-clock time. It orders concurrent plain writes, and measures durations.

@@ -41,13 +41,20 @@ func repeatAnswer(count int, reply wire.TicketReply) scriptedAnswers {
 // SendTicket answers with the next script for the action. Without one, no member answers.
 func (e *scriptedEnvironment) SendTicket(request *wire.Request) TicketAnswers {
 	e.ticketRequests = append(e.ticketRequests, *request.Ticket)
-	scripts := e.ticketAnswers[request.Ticket.Action]
+	e.ticketWindows = append(e.ticketWindows, request.Window)
+	action := request.Ticket.Action
+	if action == wire.TicketJoin {
+		action = wire.TicketWait
+	}
+	scripts := e.ticketAnswers[action]
 	if len(scripts) == 0 {
 		return scriptedAnswers{}
 	}
-	e.ticketAnswers[request.Ticket.Action] = scripts[1:]
+	e.ticketAnswers[action] = scripts[1:]
 	return scripts[0]
 }
+
+func (*scriptedEnvironment) RequiresRelease8() bool { return true }
 
 func (*scriptedEnvironment) RepeatTicket(*wire.Request, time.Duration, int) func() { return func() {} }
 
@@ -293,5 +300,40 @@ func TestTurnIsProtectedUntilItsWriteQuorumHasAnswered(t *testing.T) {
 		if actual := env.preparations[1].MinTurn; actual != expected {
 			t.Errorf("with a round of %v, MinTurn is %v, expected %v", roundTime, actual, expected)
 		}
+	}
+}
+
+func TestCallIsRefusedOnlyByTheQueuesOfXMembers(t *testing.T) {
+	for refusalCount, isRefusalExpected := range map[int]bool{4: false, 5: true} {
+		env := newTurnEnvironment(requesttable.Table{}, 0)
+		copy(env.ticketAnswers[wire.TicketWait][0], repeatAnswer(refusalCount, wire.TicketReply{State: wire.TicketRefused}))
+		_, err := Write(env, withConcatenation(ownPatch))
+		isRefused := errors.Is(err, ErrQueueFull) && errors.Is(err, register.ErrUnavailable)
+		if isRefused != isRefusalExpected || !isRefused && err != nil {
+			t.Errorf("after %d refusals the call returned %v", refusalCount, err)
+		}
+		if last := env.ticketRequests[len(env.ticketRequests)-1]; isRefused && last.Action != wire.TicketRelease {
+			t.Errorf("the last request of the refused call has the action %d, expected a release", last.Action)
+		}
+	}
+}
+
+// withConcatenation gives a patch the Change that it needs without a batch.
+func withConcatenation(request Request) Request {
+	request.Change = func(register.ReadResult, wire.Version) (Effect, error) { return Effect{Stored: request.Patch}, nil }
+	return request
+}
+
+func TestWaitingCallPollsLessAndLessOftenAndIsNotRefused(t *testing.T) {
+	waiting := repeatAnswer(10, wire.TicketReply{State: wire.TicketWaiting})
+	env := newTurnEnvironment(requesttable.Table{}, 0)
+	refusals := repeatAnswer(10, wire.TicketReply{State: wire.TicketRefused})
+	env.ticketAnswers[wire.TicketWait] = slices.Insert(env.ticketAnswers[wire.TicketWait], 0, waiting, waiting, waiting, waiting, refusals)
+	if _, err := Write(env, withConcatenation(ownPatch)); err != nil {
+		t.Fatal(err)
+	}
+	expected := []time.Duration{time.Second / 2, time.Second, 2 * time.Second, 4 * time.Second, 4 * time.Second, time.Second / 2}
+	if windows := env.ticketWindows[:len(expected)]; !slices.Equal(windows, expected) {
+		t.Errorf("the polls have the windows %v, expected %v", windows, expected)
 	}
 }

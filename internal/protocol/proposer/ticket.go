@@ -125,7 +125,7 @@ func (c *call) computeEndPosition() wire.Position {
 
 func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) *wire.Request {
 	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
-	if action == wire.TicketWait || action == wire.TicketCollect {
+	if action != wire.TicketRenew && action != wire.TicketRelease {
 		arguments.Order = c.ticket.getOrder()
 		arguments.UnixMicro = uint64(c.start.votedTime.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()

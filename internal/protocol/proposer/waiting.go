@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// minPollInterval separates a waiting call's requests. Follow-ups report every change between them.
+// minPollInterval is how long a call first waits for follow-ups, which report every change of its ticket.
 const minPollInterval = 500 * time.Millisecond
 
 // verdict is what the members' answers to one poll say about a ticket.
@@ -23,6 +23,7 @@ const (
 	verdictFinished            // b+1 members report the same committed result, so one of them is correct
 	verdictChanged             // the record has changed, but only a read shows how
 	verdictUnavailable         // fewer than q members keep the ticket
+	verdictRefused             // the queues of x members are full
 )
 
 // poll holds each member's latest answer to one Ticket request.
@@ -30,6 +31,7 @@ type poll struct {
 	thresholds quorum.Thresholds
 	replies    []*wire.TicketReply // by member; nil without an answer
 	failed     quorum.Set
+	isJoining  bool // the request is a wire.TicketJoin
 	// acceptsInvitation reports whether the call would announce its patch for the value of base.
 	acceptsInvitation func(base wire.Version) bool
 }
@@ -73,6 +75,8 @@ func isWaiting(reply *wire.TicketReply) bool {
 	return reply.State == wire.TicketWaiting || reply.State == wire.TicketInvited
 }
 
+func isRefused(reply *wire.TicketReply) bool { return reply.State == wire.TicketRefused }
+
 // findVouchedResult returns nil unless b+1 members have finished the ticket with the same result.
 func (p *poll) findVouchedResult() *wire.TicketReply { return p.findVouchedReply(isFinished) }
 
@@ -106,6 +110,8 @@ func (p *poll) judgeAnswers() verdict {
 		return verdictChanged
 	case p.countReplies(isNext) >= p.thresholds.Exclusion:
 		return verdictNext
+	case p.isJoining && p.countReplies(isRefused) >= p.thresholds.Exclusion:
+		return verdictRefused
 	case p.findInvitation() != nil:
 		return verdictInvited
 	case p.failed.Len() > p.thresholds.GroupSize-p.thresholds.WriteQuorum:
@@ -121,16 +127,37 @@ func (p *poll) judgeExpiredPoll() verdict {
 		return verdictUnavailable
 	case p.countReplies(isFinished) >= p.thresholds.Vouch:
 		return verdictChanged
-	case p.countReplies(isWaiting) < p.thresholds.Vouch:
+	case p.countReplies(isWaiting)+p.countReplies(isRefused) < p.thresholds.Vouch:
 		return verdictNext
 	}
 	return verdictWaiting
 }
 
+// selectPollInterval takes the number of polls in a row after which q members have told the call to wait. It doubles
+// the interval for each, so a ticket outlasts its crashed call by at most its age. Only a poll repairs lost follow-ups.
+func (c *call) selectPollInterval(quietPollCount int) (interval, window time.Duration) {
+	interval = max(minPollInterval, 2*c.contention.roundTime)
+	if !c.env.RequiresRelease8() {
+		return interval, min(interval, wire.MaxRelease7TicketWindow)
+	}
+	if c.contention.lossPercent == 0 {
+		interval = max(interval, min(minPollInterval<<min(quietPollCount, maxBackoffDoublings), wire.MaxTicketWindow))
+	}
+	return interval, min(interval, wire.MaxTicketWindow)
+}
+
+// selectWaitAction lets a full queue refuse the call only if that leaves its outcome known, and only before it has waited.
+func (c *call) selectWaitAction() wire.TicketAction {
+	if c.ticket.state != ticketQueued && !c.mayTakeEffect() && c.env.RequiresRelease8() {
+		return wire.TicketJoin
+	}
+	return wire.TicketWait
+}
+
 // pollQueue adds or renews the ticket, and waits for one poll interval at most.
-func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
-	interval := max(minPollInterval, 2*c.contention.roundTime)
-	request := c.newTicketRequest(wire.TicketWait, min(interval, wire.MaxTicketWindow))
+func (c *call) pollQueue(announcement []byte, quietPollCount int) (*poll, verdict, error) {
+	interval, window := c.selectPollInterval(quietPollCount)
+	request := c.newTicketRequest(c.selectWaitAction(), window)
 	request.Ticket.Announcement = announcement
 	if count := len(c.announcedBaseIDs); count > 0 {
 		request.Ticket.BaseID = c.announcedBaseIDs[count-1]
@@ -142,6 +169,7 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 		return nil, verdictUnavailable, register.ErrGenerationChanged
 	}
 	p := newPoll(answers.Thresholds())
+	p.isJoining = request.Ticket.Action == wire.TicketJoin
 	p.acceptsInvitation = func(base wire.Version) bool {
 		return c.countPatchBytes() > 0 && !slices.Contains(c.announcedBaseIDs, base.ValueID())
 	}
@@ -193,8 +221,9 @@ func (c *call) waitInQueue() (*Result, verdict, error) {
 			return nil, verdictUnavailable, err
 		}
 	}
+	quietPollCount := 0
 	for announcement := c.announcement; ; {
-		p, reached, err := c.pollQueue(announcement)
+		p, reached, err := c.pollQueue(announcement, quietPollCount)
 		switch {
 		case err != nil:
 			return nil, reached, err
@@ -211,6 +240,9 @@ func (c *call) waitInQueue() (*Result, verdict, error) {
 			}
 		case reached != verdictWaiting:
 			return nil, reached, nil
+		}
+		if quietPollCount++; reached != verdictWaiting || p.countReplies(isWaiting) < p.thresholds.WriteQuorum {
+			quietPollCount = 0
 		}
 		announcement = nil
 		holderCount := p.countReplies(func(reply *wire.TicketReply) bool { return reply.HasAnnouncement })

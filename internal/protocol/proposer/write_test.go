@@ -28,6 +28,7 @@ type scriptedEnvironment struct {
 	ticketAnswers map[wire.TicketAction][]scriptedAnswers
 
 	ticketRequests []wire.TicketRequest
+	ticketWindows  []time.Duration
 	preparations   []register.PrepareOptions
 	sent           []register.StoreOptions
 	changeCount    int

@@ -18,7 +18,9 @@ const (
 	// MaxLease bounds TicketRequest.Lease and Request.MinTurn. A server shortens a longer one.
 	MaxLease = 10 * time.Second
 	// MaxTicketWindow bounds the Window of a Ticket request. A server shortens a longer one.
-	MaxTicketWindow = time.Second
+	MaxTicketWindow = 4 * time.Second
+	// MaxRelease7TicketWindow is that limit in a server of release 0.7.0.
+	MaxRelease7TicketWindow = time.Second
 )
 
 // TicketAction says what a Ticket request does.
@@ -30,6 +32,8 @@ const (
 	TicketCollect                     // adds or renews it; one reply in TicketHasTurn then has the announcements
 	TicketRenew                       // extends the lease of an existing ticket
 	TicketRelease                     // removes the ticket, and ends its turn
+	// The remaining actions need a map that requires release 0.8.0.
+	TicketJoin // TicketWait, except that a full queue adds no ticket
 )
 
 // TicketRequest holds the arguments of a Ticket request, besides Request.TicketID and Request.Window.
@@ -69,6 +73,7 @@ const (
 	TicketHasTurn                     // the server has executed its Prepare
 	TicketRecorded                    // the request table of a committed version has its RequestID
 	TicketPassed                      // a committed version has reached its EndPosition
+	TicketRefused                     // the queue is full, so a TicketJoin has added no ticket
 )
 
 // TicketReply holds the results of a Ticket request, in the reply and in each follow-up.
@@ -85,7 +90,7 @@ type TicketReply struct {
 func (c *codec) codeTicketRequest(r *Request) {
 	ticket := getControl(c, &r.Ticket)
 	c.codeMicroseconds(&r.Window)
-	codeEnum(c, &ticket.Action, TicketRelease)
+	codeEnum(c, &ticket.Action, TicketJoin)
 	for _, position := range []*Position{&ticket.Order, &ticket.EndPosition} {
 		c.codeVarint(&position.Counter)
 		c.codeVarint(&position.Sequence)
@@ -100,7 +105,7 @@ func (c *codec) codeTicketRequest(r *Request) {
 }
 
 func (c *codec) codeTicketReply(r *TicketReply) {
-	codeEnum(c, &r.State, TicketPassed)
+	codeEnum(c, &r.State, TicketRefused)
 	c.codeBool(&r.HasAnnouncement)
 	c.codeVersion(&r.Version)
 	c.codeUint32(&r.Outcome)

@@ -7,20 +7,83 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+const (
+	maxWindowBytes = wire.MaxCollectBytes
+	maxWindowCount = wire.MaxBatchCount
+)
+
 // offer is the part of a ticket that lets the writer with the turn execute its request.
 // A patch's announcement is valid for one value only, so the queue invites it again after each new value.
 type offer struct {
 	announcement []byte // immutable; may be nil
 	patchBytes   int    // 0 unless the request is a patch
 	baseID       uint64 // of a patch's announcement
-	isInvited    bool
 	// Until awaitedUntil, the writer of another patch gets no turn while this one is invited. Without
 	// that wait, busy clients would answer each invitation too late, and every batch would be small.
 	awaitedUntil time.Duration
 }
 
+// offerList has the tickets that need a turn and can join a batch. Its window is the prefix that fits in one reply.
+type offerList struct {
+	tickets                  ticketList
+	totalBytes               int
+	windowCount, windowBytes int
+}
+
+func (l *offerList) getWindow() []*ticket { return l.tickets[:l.windowCount] }
+
+// countOfferBytes returns the space that the request takes in a batch, or 0 if it cannot join one.
+func (o *offer) countOfferBytes() int {
+	if byteCount := max(len(o.announcement), o.patchBytes); byteCount > 0 {
+		return wire.QueueItemOverheadBytes + byteCount
+	}
+	return 0
+}
+
+// setOfferBytes removes t from the offers if offerBytes is 0.
+func (q *queue) setOfferBytes(t *ticket, offerBytes int) {
+	l := &q.offers
+	if t.offerBytes == offerBytes {
+		return
+	}
+	if t.offerBytes != 0 {
+		l.tickets.removeTicket(t)
+		q.setInWindow(t, false)
+	}
+	l.totalBytes += offerBytes - t.offerBytes
+	t.offerBytes = offerBytes
+	if offerBytes != 0 && l.tickets.insertTicket(t) < l.windowCount {
+		q.setInWindow(t, true)
+	}
+	for l.windowBytes > maxWindowBytes || l.windowCount > maxWindowCount {
+		q.setInWindow(l.tickets[l.windowCount-1], false)
+	}
+	for l.windowCount < min(len(l.tickets), maxWindowCount) {
+		next := l.tickets[l.windowCount]
+		if l.windowBytes+next.offerBytes > maxWindowBytes {
+			break
+		}
+		q.setInWindow(next, true)
+	}
+}
+
+func (q *queue) setInWindow(t *ticket, isInWindow bool) {
+	switch l := &q.offers; {
+	case t.isInWindow == isInWindow:
+		return
+	case isInWindow:
+		l.windowCount++
+		l.windowBytes += t.offerBytes
+	default:
+		l.windowCount--
+		l.windowBytes -= t.offerBytes
+	}
+	t.isInWindow = isInWindow
+	q.markChanged(t)
+}
+
 func (q *queue) storeAnnouncement(t *ticket, arguments *wire.TicketRequest) {
-	t.patchBytes = int(arguments.PatchBytes)
+	t.patchBytes = int(min(arguments.PatchBytes, wire.MaxAnnouncementBytes))
 	addedBytes := len(arguments.Announcement) - len(t.announcement)
 	if len(arguments.Announcement) > 0 && q.budget.hasSpace(t.clientID, addedBytes) {
 		t.announcement = slices.Clone(arguments.Announcement)
@@ -35,52 +98,44 @@ func (q *queue) recordVersion(version wire.Version) {
 		return
 	}
 	if version.ValueID() != q.newest.ValueID() {
-		for _, t := range q.tickets {
+		q.awaited = nil
+		for _, t := range q.timers {
 			t.awaitedUntil = q.now + t.lease/4
+			t.isAwaited = false
+		}
+		for _, t := range q.offers.getWindow() {
+			q.markChanged(t)
 		}
 	}
 	q.newest = version
-}
-
-// listBatch returns the earliest tickets whose announcements fit in one reply.
-func (q *queue) listBatch() (batch []*ticket) {
-	freeBytes := wire.MaxCollectBytes
-	for _, t := range q.tickets {
-		byteCount := max(len(t.announcement), t.patchBytes)
-		if byteCount == 0 || !t.needsTurn(q.now) {
-			continue
-		}
-		freeBytes -= wire.QueueItemOverheadBytes + byteCount
-		if freeBytes < 0 || len(batch) == wire.MaxBatchCount {
-			break
-		}
-		batch = append(batch, t)
-	}
-	return batch
 }
 
 func (q *queue) hasValidAnnouncement(t *ticket) bool {
 	return t.announcement != nil && (t.patchBytes == 0 || t.baseID == q.newest.ValueID())
 }
 
-// updateInvitations invites the patches of the next batch that are not announced for the newest value.
-func (q *queue) updateInvitations() {
-	for _, t := range q.tickets {
-		t.isInvited = false
-	}
-	for _, t := range q.listBatch() {
-		t.isInvited = !q.hasValidAnnouncement(t)
-	}
-}
+// isInvited reports whether t is a patch of the next batch that is not announced for the newest value.
+func (q *queue) isInvited(t *ticket) bool { return t.isInWindow && !q.hasValidAnnouncement(t) }
 
 // awaitsAnnouncements reports whether the turn of first should wait for a larger batch.
 func (q *queue) awaitsAnnouncements(first *ticket) bool {
-	isAwaited := func(t *ticket) bool { return t != first && t.isInvited && q.now < t.awaitedUntil }
-	return first != nil && first.patchBytes > 0 && slices.ContainsFunc(q.tickets, isAwaited)
+	if first == nil || first.patchBytes == 0 {
+		return false
+	}
+	for index := len(q.awaited) - 1; index >= 0; index-- {
+		switch t := q.awaited[index]; {
+		case !q.isInvited(t) || q.now >= t.awaitedUntil:
+			t.isAwaited = false
+			q.awaited = slices.Delete(q.awaited, index, index+1)
+		case t != first:
+			return true
+		}
+	}
+	return false
 }
 
 func (q *queue) collectAnnouncements(collector *ticket) (announcements [][]byte) {
-	for _, t := range q.listBatch() {
+	for _, t := range q.offers.getWindow() {
 		if t != collector && q.hasValidAnnouncement(t) {
 			announcements = append(announcements, t.announcement)
 		}

@@ -1,7 +1,24 @@
 package queue
 
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// A queue is full once it has about a second of work. Waiting longer would raise no caller's throughput.
 const (
-	// maxTicketCount bounds one record's queue, which each of its requests scans.
+	// A queue of fewer than minAdmittedCount writers is never full, because its turns may take seconds each.
+	minAdmittedCount = 32
+	// maxAdmittedCount and maxAdmittedBytes are what the batches of one second decide at a round trip of 30 ms.
+	maxAdmittedCount = 2048
+	maxAdmittedBytes = 16 * wire.MaxCollectBytes
+	// maxAdmittedWait is the wait of the first ticket. It covers the writers that need a turn each, and slow machines.
+	maxAdmittedWait = 2 * time.Second
+)
+
+const (
+	// maxTicketCount bounds one record's queue, with the finished tickets and those that were not asked to join.
 	maxTicketCount = 4096
 	// maxTotalBytes bounds the memory of all queues.
 	maxTotalBytes = 32 << 20
@@ -35,10 +52,17 @@ func (b *budget) addBytes(clientID string, byteCount int) {
 // hasSpaceForTicket applies the rule of hasSpace to the tickets of q as well.
 func (q *queue) hasSpaceForTicket(clientID string) bool {
 	clientTicketCount := 0
-	for _, t := range q.tickets {
-		if clientID != "" && t.clientID == clientID {
-			clientTicketCount++
-		}
+	if clientID != "" {
+		clientTicketCount = q.clientTicketCounts[clientID]
 	}
 	return clientTicketCount < maxTicketCount-len(q.tickets) && q.budget.hasSpace(clientID, ticketOverheadBytes)
+}
+
+// isFull reports whether q refuses a wire.TicketJoin.
+func (q *queue) isFull() bool {
+	if len(q.ready) < minAdmittedCount {
+		return false
+	}
+	isSlow := q.now-q.ready[0].addedAt >= maxAdmittedWait
+	return isSlow || len(q.ready) >= maxAdmittedCount || q.offers.totalBytes >= maxAdmittedBytes
 }

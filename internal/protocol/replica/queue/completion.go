@@ -59,72 +59,119 @@ func (t *ticket) coverIfReached(now time.Duration, position wire.Position) {
 
 // coverTickets follows the admission of version, whose request table the server has verified.
 func (q *queue) coverTickets(version wire.Version, encodedTable []byte) {
-	for _, t := range q.tickets {
+	stored := storedTable{version: version, encoded: encodedTable}
+	q.findEntries(&stored)
+	for _, t := range q.listAll() {
 		t.coverIfReached(q.now, version.Position())
+		q.updateIndexesIfCovered(t)
 	}
-	q.findEntries(q.tickets, version, encodedTable)
 	q.forgetLastStore()
-	if len(q.tickets) > 0 && q.budget.hasSpace("", len(encodedTable)) {
-		q.lastStore = storedTable{version, slices.Clone(encodedTable)}
-		q.budget.addBytes("", len(encodedTable))
+	if byteCount := stored.countBytes(); len(q.tickets) > 0 && q.budget.hasSpace("", byteCount) {
+		stored.encoded = slices.Clone(encodedTable)
+		q.lastStore = stored
+		q.budget.addBytes("", byteCount)
+	}
+}
+
+func (q *queue) updateIndexesIfCovered(t *ticket) {
+	if t.result == nil && q.now < t.coveredUntil {
+		q.updateIndexes(t)
 	}
 }
 
 // uncoverTickets follows a reader's empty ballot. Members have refused the newest version, so
 // the tickets would wait in vain for its Commit, and the record would be unreadable for their lease.
 func (q *queue) uncoverTickets() {
-	for _, t := range q.tickets {
+	if q.now >= q.coveredUntil { // All readers that the version blocks send the same Prepare.
+		return
+	}
+	q.coveredUntil = 0
+	for _, t := range q.listAll() {
 		t.coveredUntil = 0
+		q.updateIndexes(t)
 	}
 }
 
 // retireTickets follows a Store that the server has refused. If the other members commit version, the calls that it
 // decides return without a release. Their tickets therefore expire unless those calls renew them.
 func (q *queue) retireTickets(version wire.Version, encodedTable []byte) {
-	q.findEntries(q.tickets, version, encodedTable)
-	for _, t := range q.tickets {
+	q.findEntries(&storedTable{version: version, encoded: encodedTable})
+	for _, t := range q.listAll() {
 		t.coverIfReached(q.now, version.Position())
 		if t.result == nil && q.now < t.coveredUntil {
 			t.expiresAt = min(t.expiresAt, t.coveredUntil)
+			q.updateIndexes(t)
 		}
 	}
 }
 
-// storedTable is the encoded request table of version.
+// storedTable is the request table of version.
 type storedTable struct {
 	version wire.Version
 	encoded []byte
+	// entries is nil until a ticket with a request ID needs it.
+	entries map[uint64]requesttable.Entry
+}
+
+// countBytes includes the entries, whether or not they are decoded yet.
+func (s *storedTable) countBytes() int {
+	const decodedSizeRatio, maxDecodedBytes = 16, 512 << 10
+	return len(s.encoded) + min(decodedSizeRatio*len(s.encoded), maxDecodedBytes)
+}
+
+func (s *storedTable) findEntry(requestID uint64) (entry requesttable.Entry, isFound bool) {
+	if s.entries == nil {
+		// A later release's format makes each writer look for its entry in its own turn.
+		table, _ := requesttable.Decode(s.encoded)
+		s.entries = make(map[uint64]requesttable.Entry, len(table.Entries))
+		for _, entry := range slices.Backward(table.Entries) { // The first entry of an ID counts.
+			s.entries[entry.ID] = entry
+		}
+	}
+	entry, isFound = s.entries[requestID]
+	return entry, isFound
 }
 
 func (q *queue) forgetLastStore() {
-	q.budget.addBytes("", -len(q.lastStore.encoded))
+	q.budget.addBytes("", -q.lastStore.countBytes())
 	q.lastStore = storedTable{}
 }
 
-// findEntries covers those of tickets whose requests have an entry in the table of version.
-func (q *queue) findEntries(tickets []*ticket, version wire.Version, encodedTable []byte) {
-	// The copies of a request have separate tickets.
-	ticketsByRequestID := map[uint64][]*ticket{}
-	for _, t := range tickets {
-		if t.requestID != 0 && t.result == nil {
-			ticketsByRequestID[t.requestID] = append(ticketsByRequestID[t.requestID], t)
-		}
+// findEntries covers the tickets whose requests have an entry in stored. The caller updates their indexes.
+func (q *queue) findEntries(stored *storedTable) {
+	q.lastCommitted = wire.Version{} // The Commit can overtake HandleStore.
+	for _, t := range q.timers {
+		t.coverIfRecorded(q.now, stored)
 	}
-	if len(ticketsByRequestID) == 0 {
+}
+
+func (t *ticket) coverIfRecorded(now time.Duration, stored *storedTable) {
+	if t.requestID == 0 || t.result != nil || len(stored.encoded) == 0 {
 		return
 	}
-	table, err := requesttable.Decode(encodedTable)
-	if err != nil {
-		return // A later release's format makes each writer look for its entry in its own turn.
+	entry, isFound := stored.findEntry(t.requestID)
+	if !isFound {
+		return
 	}
-	for _, entry := range table.Entries {
-		for _, t := range ticketsByRequestID[entry.ID] {
-			result := &wire.TicketReply{State: wire.TicketRecorded, Version: entry.ETag, Outcome: uint32(entry.Outcome)}
-			if len(t.pendingResults) == maxPendingResultCount {
-				t.pendingResults = slices.Delete(t.pendingResults, 0, 1)
+	if len(t.pendingResults) == maxPendingResultCount {
+		t.pendingResults = slices.Delete(t.pendingResults, 0, 1)
+	}
+	result := &wire.TicketReply{State: wire.TicketRecorded, Version: entry.ETag, Outcome: uint32(entry.Outcome)}
+	t.pendingResults = append(t.pendingResults, pendingResult{stored.version, result})
+	t.coveredUntil = now + t.lease
+}
+
+// finishTickets takes the server's committed version. Readers repeat the Commit of a version.
+func (q *queue) finishTickets(committed wire.Version) {
+	if committed == q.lastCommitted {
+		return
+	}
+	q.lastCommitted = committed
+	for _, t := range q.listAll() {
+		if t.result == nil {
+			if t.finishIfDecided(committed); t.result != nil {
+				q.updateIndexes(t)
 			}
-			t.pendingResults = append(t.pendingResults, pendingResult{version, result})
-			t.coveredUntil = q.now + t.lease
 		}
 	}
 }

@@ -1,11 +1,9 @@
 package queue
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -19,12 +17,24 @@ const minAbandonedCount = 3
 
 // queue holds the writers of one record.
 type queue struct {
-	tickets []*ticket // in ascending order
-	turn    turn
-	newest  wire.Version // the highest version that the server is known to hold
+	tickets            map[uint64]*ticket // by ID
+	clientTicketCounts map[string]int
+	timers             timerHeap
+	ready              ticketList // those that need a turn
+	readyEditCount     int        // those of ready that are no plain write
+	offers             offerList
+	held               []*ticket // those whose Prepare awaits the turn
+	awaited            []*ticket // includes those for whose announcements the next turn waits
+
+	turn   turn
+	newest wire.Version // the highest version that the server is known to hold
 	// lastStore finishes a ticket that arrives after the version which decides it. Its call has
 	// the result from other members, so the ticket would block this member's queue for its lease.
 	lastStore storedTable
+	// coveredUntil is the latest one of any ticket since the last empty ballot of a reader.
+	coveredUntil time.Duration
+	// lastCommitted has finished all tickets that it decides.
+	lastCommitted wire.Version
 	// syncedNonce is that of the last version that became durable. HandleSync can overtake HandleStore.
 	syncedNonce uint64
 	// abandonedCount tickets have expired at the front of the queue since the last Prepare of a ticket.
@@ -34,6 +44,7 @@ type queue struct {
 	// These last for one call of Table.updateQueue.
 	now           time.Duration
 	hasSharedTurn bool
+	changed       []*ticket // those whose state may differ from the reported one
 	callbacks     []func()
 }
 
@@ -45,12 +56,14 @@ type ticket struct {
 	clientID  string
 	isPlain   bool
 	lease     time.Duration
+	addedAt   time.Duration
 	expiresAt time.Duration
 
 	subscription subscription
 	held         *heldPrepare // nil unless its Prepare awaits the turn
 	completion
 	offer
+	indexEntry
 }
 
 // subscription is a ticket's latest request, to which the follow-ups belong.
@@ -63,38 +76,23 @@ type subscription struct {
 	collects        bool   // the announcements are still due
 }
 
-func compareTickets(a, b *ticket) int {
-	return cmp.Or(a.order.Compare(b.order), cmp.Compare(a.unixMicro, b.unixMicro), cmp.Compare(a.id, b.id))
-}
-
 func (q *queue) isEmpty() bool { return len(q.tickets) == 0 && q.turn.ticketID == 0 }
 
-func (q *queue) findTicket(id uint64) *ticket {
-	for _, t := range q.tickets {
-		if t.id == id {
-			return t
-		}
+// listFirst returns up to maxNextCount of the earliest tickets that need a turn. The next change of q invalidates the result.
+func (q *queue) listFirst() []*ticket { return q.ready[:min(len(q.ready), maxNextCount)] }
+
+// markFront marks the tickets whose state depends on their position or on the turn.
+func (q *queue) markFront() {
+	for _, t := range q.listFirst() {
+		q.markChanged(t)
 	}
-	return nil
+	q.markChanged(q.tickets[q.turn.ticketID])
 }
 
-// listFirst returns up to maxNextCount of the earliest tickets that need a turn.
-func (q *queue) listFirst() (first []*ticket) {
-	for _, t := range q.tickets {
-		if t.needsTurn(q.now) {
-			first = append(first, t)
-		}
-		if len(first) == maxNextCount {
-			break
-		}
-	}
-	return first
-}
-
-// computeState takes the result of listFirst. A ticket that an earlier writer
-// may finish is next only at the very front, because its Prepare would usually be wasted.
-func (q *queue) computeState(t *ticket, first []*ticket) wire.TicketState {
-	index := slices.Index(first, t)
+// computeState makes a ticket that an earlier writer may finish next only at
+// the very front, because its Prepare would usually be wasted.
+func (q *queue) computeState(t *ticket) wire.TicketState {
+	index := slices.Index(q.listFirst(), t)
 	mayBeFinished := t.announcement != nil || t.patchBytes > 0 || t.hasEndPosition()
 	switch {
 	case t.result != nil:
@@ -103,51 +101,55 @@ func (q *queue) computeState(t *ticket, first []*ticket) wire.TicketState {
 		return wire.TicketHasTurn
 	case index == 0, index > 0 && !mayBeFinished:
 		return wire.TicketIsNext
-	case t.isInvited:
+	case q.isInvited(t):
 		return wire.TicketInvited
 	}
 	return wire.TicketWaiting
 }
 
 func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Caller) *wire.TicketReply {
-	arguments, t := request.Ticket, q.findTicket(request.TicketID)
+	arguments, t := request.Ticket, q.tickets[request.TicketID]
 	lease := min(arguments.Lease, wire.MaxLease)
 	switch arguments.Action {
 	case wire.TicketRelease:
 		q.endTurn(request.TicketID)
-		q.removeTickets(func(other *ticket) bool { return other == t })
+		q.removeTicket(t)
 		return &wire.TicketReply{}
 	case wire.TicketRenew:
 		if t != nil {
 			t.expiresAt = q.now + lease
+			q.updateTimer(t)
 		}
 		return &wire.TicketReply{}
-	case wire.TicketWait:
+	case wire.TicketWait, wire.TicketJoin:
 		q.endTurn(request.TicketID)
 	}
 	q.recordVersion(state.Highest)
 	isNew := t == nil
-	if isNew {
-		if !q.hasSpaceForTicket(caller.ClientID) {
-			return nil
+	switch {
+	case isNew && arguments.Action == wire.TicketJoin && q.isFull():
+		return &wire.TicketReply{State: wire.TicketRefused}
+	case isNew && !q.hasSpaceForTicket(caller.ClientID):
+		return nil
+	case isNew:
+		t = &ticket{
+			id: request.TicketID, unixMicro: arguments.UnixMicro, clientID: caller.ClientID,
+			isPlain: arguments.IsPlain, addedAt: q.now,
 		}
-		t = q.addTicket(request, caller.ClientID)
+		q.insertTicket(t)
 	}
 	if t.order != arguments.Order {
+		q.setReady(t, false)
 		t.order = arguments.Order
-		slices.SortFunc(q.tickets, compareTickets)
 	}
 	t.lease = lease
 	t.setGoal(arguments)
 	if isNew {
 		t.coverIfReached(q.now, state.Highest.Position())
-		if requesttable.MayContainID(q.lastStore.encoded, t.requestID) {
-			q.findEntries([]*ticket{t}, q.lastStore.version, q.lastStore.encoded)
-		}
+		t.coverIfRecorded(q.now, &q.lastStore)
 	}
 	t.finishIfDecided(state.Committed)
 	q.storeAnnouncement(t, arguments)
-	q.updateInvitations()
 	t.subscription = subscription{
 		sendFollowUp:   caller.SendFollowUp,
 		expiresAt:      q.now + min(request.Window, wire.MaxTicketWindow),
@@ -155,19 +157,8 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 		collects:       arguments.Action == wire.TicketCollect,
 	}
 	t.expiresAt = t.subscription.expiresAt + lease
-	return q.reportState(t, q.computeState(t, q.listFirst()))
-}
-
-func (q *queue) addTicket(request *wire.Request, clientID string) *ticket {
-	arguments := request.Ticket
-	t := &ticket{
-		id: request.TicketID, order: arguments.Order, unixMicro: arguments.UnixMicro,
-		clientID: clientID, isPlain: arguments.IsPlain,
-	}
-	index, _ := slices.BinarySearchFunc(q.tickets, t, compareTickets)
-	q.tickets = slices.Insert(q.tickets, index, t)
-	q.budget.addBytes(clientID, ticketOverheadBytes)
-	return t
+	q.updateIndexes(t)
+	return q.reportState(t, q.computeState(t))
 }
 
 // reportState returns the message that tells the call of t about state. From then on the call has no
@@ -182,6 +173,7 @@ func (q *queue) reportState(t *ticket, state wire.TicketState) *wire.TicketReply
 		reply.Version = q.newest
 	} else if state != wire.TicketWaiting {
 		t.expiresAt = min(t.expiresAt, q.now+t.lease)
+		q.updateTimer(t)
 	}
 	if state == wire.TicketHasTurn && t.subscription.collects {
 		t.subscription.collects = false
@@ -194,9 +186,10 @@ func (q *queue) reportState(t *ticket, state wire.TicketState) *wire.TicketReply
 
 // notifyTickets sends a follow-up to each subscribed ticket whose state has changed.
 func (q *queue) notifyTickets() {
-	first := q.listFirst()
-	for _, t := range q.tickets {
-		state, open := q.computeState(t, first), &t.subscription
+	slices.SortFunc(q.changed, compareTickets) // The next writers learn first.
+	for _, t := range q.changed {
+		t.isChanged = false
+		state, open := q.computeState(t), &t.subscription
 		isInvitedAgain := state == wire.TicketInvited && open.reportedValueID != q.newest.ValueID()
 		hasChanged := state != open.reportedState || isInvitedAgain
 		if !hasChanged || q.now >= open.expiresAt || open.remainingCount == 0 {
@@ -206,27 +199,25 @@ func (q *queue) notifyTickets() {
 		send, reply := open.sendFollowUp, q.reportState(t, state)
 		q.callbacks = append(q.callbacks, func() { send(reply) })
 	}
+	clear(q.changed)
+	q.changed = q.changed[:0]
 }
 
-func (q *queue) removeExpired() {
-	needsTurn := func(t *ticket) bool { return t.needsTurn(q.now) }
-	if index := slices.IndexFunc(q.tickets, needsTurn); index >= 0 && q.tickets[index].expiresAt <= q.now {
+// runTimers removes the expired tickets, and lets those take a turn that have waited in vain for a Commit.
+func (q *queue) runTimers() {
+	due := q.timers.appendDue(nil, 0, q.now)
+	for _, t := range due {
+		q.updateIndexes(t)
+	}
+	if len(q.ready) > 0 && q.ready[0].expiresAt <= q.now {
 		q.abandonedCount++
 	}
-	q.removeTickets(func(t *ticket) bool { return t.expiresAt <= q.now })
-	if q.now >= q.turn.protectedUntil && q.findTicket(q.turn.ticketID) == nil {
+	for _, t := range due {
+		if t.expiresAt <= q.now {
+			q.removeTicket(t)
+		}
+	}
+	if q.now >= q.turn.protectedUntil && q.tickets[q.turn.ticketID] == nil {
 		q.turn = turn{}
 	}
-}
-
-func (q *queue) removeTickets(isRemoved func(*ticket) bool) {
-	q.tickets = slices.DeleteFunc(q.tickets, func(t *ticket) bool {
-		if !isRemoved(t) {
-			return false
-		}
-		q.endTurn(t.id)
-		q.resumePrepare(t, Decline)
-		q.budget.addBytes(t.clientID, -ticketOverheadBytes-len(t.announcement))
-		return true
-	})
 }

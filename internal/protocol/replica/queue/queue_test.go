@@ -283,11 +283,14 @@ func TestRandomRequestsLeakNothing(t *testing.T) {
 				func() { f.HandleCommit(f.now, wire.RecordID{}, f.sendStore(number, number, writer)) },
 				func() { f.advanceTime(time.Duration(number) * 10 * time.Millisecond) },
 				func() {
-					action, end := wire.TicketAction(random.IntN(4)), wire.Position{Counter: number}
-					f.sendTicket(writer, wire.TicketRequest{Action: action, EndPosition: end, Announcement: make([]byte, number), PatchBytes: uint32(writer % 2)})
+					action, end := wire.TicketAction(random.IntN(5)), wire.Position{Counter: number}
+					f.sendTicket(writer, wire.TicketRequest{
+						Action: action, EndPosition: end, Announcement: make([]byte, number*2700), PatchBytes: uint32(writer%2) * 16_000,
+					})
 				},
 			}
 			actions[random.IntN(len(actions))]()
+			f.checkIndexes()
 		}
 		f.advanceTime(testWindow + testLease)
 		if f.heldCount != 0 || len(f.queues) != 0 || f.budget.totalBytes != 0 {

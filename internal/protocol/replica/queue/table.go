@@ -65,10 +65,11 @@ func (t *Table) updateQueue(now time.Duration, record wire.RecordID, creates boo
 	}
 	q.now = now
 	q.hasSharedTurn = t.shared.isProtected(now, record)
-	q.removeExpired()
+	q.markFront()
+	q.runTimers()
 	change(q)
-	q.updateInvitations()
 	q.grantTurn()
+	q.markFront()
 	q.notifyTickets()
 	callbacks := q.callbacks
 	q.callbacks = nil
@@ -171,11 +172,7 @@ func (t *Table) HasQueue(record wire.RecordID) bool {
 
 // HandleCommit finishes the tickets that version decides. The server must have committed version.
 func (t *Table) HandleCommit(now time.Duration, record wire.RecordID, version wire.Version) {
-	t.updateQueue(now, record, false, func(q *queue) {
-		for _, ticket := range q.tickets {
-			ticket.finishIfDecided(version)
-		}
-	})
+	t.updateQueue(now, record, false, func(q *queue) { q.finishTickets(version) })
 }
 
 // Expire ends the leases and the turns that no request has ended.

@@ -32,7 +32,7 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 	if request.IsWriteBack {
 		q.uncoverTickets()
 	}
-	t, first := q.findTicket(request.TicketID), q.listFirst()
+	t, first := q.tickets[request.TicketID], q.listFirst()
 	if t != nil { // Every member gets this Prepare, so they all restore the order together.
 		q.abandonedCount = 0
 	}
@@ -49,12 +49,13 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 		return Execute
 	}
 	// Clients measure the round trip by their Queries.
-	if t == nil || request.Kind == wire.KindQuery || q.computeState(t, first) != wire.TicketIsNext {
+	if t == nil || request.Kind == wire.KindQuery || q.computeState(t) != wire.TicketIsNext {
 		return Decline
 	}
 	if t.held == nil || t.held.nonce != nonce {
 		q.resumePrepare(t, Decline)
 		t.held = &heldPrepare{nonce: nonce, minTurn: minTurn, expiresAt: q.now + maxHoldTime, resume: hold()}
+		q.held = append(q.held, t)
 		return Hold
 	}
 	// The client may await the reply to either copy of a repeated Prepare.
@@ -72,14 +73,13 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 func (q *queue) grantTurn() {
 	first := q.listFirst()
 	isProtected := q.hasSharedTurn || q.now < q.turn.protectedUntil
-	isReady := len(first) > 0 && first[0].held != nil && !q.awaitsAnnouncements(first[0])
-	if isReady && !isProtected {
+	if len(first) > 0 && first[0].held != nil && !isProtected && !q.awaitsAnnouncements(first[0]) {
 		t := first[0]
 		q.turn = turn{t.id, t.held.nonce, q.now + t.held.minTurn}
 		q.resumePrepare(t, Execute)
 	}
-	for _, t := range q.tickets {
-		if t.held != nil && (q.now >= t.held.expiresAt || q.computeState(t, first) != wire.TicketIsNext) {
+	for _, t := range slices.Clone(q.held) {
+		if q.now >= t.held.expiresAt || q.computeState(t) != wire.TicketIsNext {
 			q.resumePrepare(t, Decline)
 		}
 	}
@@ -90,6 +90,7 @@ func (q *queue) resumePrepare(t *ticket, decision Decision) {
 		now, resume := q.now, t.held.resume
 		q.callbacks = append(q.callbacks, func() { resume(now, decision) })
 		t.held = nil
+		q.held = slices.DeleteFunc(q.held, func(other *ticket) bool { return other == t })
 	}
 }
 
@@ -111,14 +112,17 @@ func (q *queue) endTurnOfNonce(nonce uint64, isAdmitted bool) {
 			q.turn = turn{nonce: nonce, protectedUntil: q.now + maxHoldTime/2}
 		}
 	}
-	if isAdmitted {
-		q.removeTickets(func(t *ticket) bool { return t.id == ticketID || (t.held != nil && t.held.nonce == nonce) })
+	if !isAdmitted {
+		return
+	}
+	q.removeTicket(q.tickets[ticketID])
+	if index := slices.IndexFunc(q.held, func(t *ticket) bool { return t.held.nonce == nonce }); index >= 0 {
+		q.removeTicket(q.held[index])
 	}
 }
 
 // declinesQueries reports whether a writer needs the plain writers to pause. A plain ticket alone does not,
 // because a write in a shared ballot finishes it, and because steady plain writers would never leave the queue.
 func (q *queue) declinesQueries() bool {
-	needsPause := func(t *ticket) bool { return t.held != nil || (!t.isPlain && t.needsTurn(q.now)) }
-	return q.turn.ticketID != 0 || slices.ContainsFunc(q.tickets, needsPause)
+	return q.turn.ticketID != 0 || len(q.held) > 0 || q.readyEditCount > 0
 }
