@@ -28,6 +28,13 @@ func GetTrace(ctx context.Context) *engine.Trace {
 	return trace
 }
 
+type callerKey struct{}
+
+// WithCaller returns a context whose operations have caller as their engine.Operation.Caller.
+func WithCaller(ctx context.Context, caller uint64) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
 // Read returns record's current version and stored bytes. Every error wraps register.ErrUnavailable.
 func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	return c.ReadReserving(ctx, record, options, nil)
@@ -69,6 +76,7 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 		timeout = min(deadline.Sub(now), maxTimeout)
 	}
 	b.Deadline, b.CallerDeadline = clock.Now()+timeout, now.Add(timeout)
+	b.Caller, _ = ctx.Value(callerKey{}).(uint64)
 	if err := cmp.Or(ctx.Err(), c.ensureMapConfirmed(ctx, &b.Record)); err != nil {
 		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 		return

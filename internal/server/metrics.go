@@ -87,6 +87,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount.Load(), nil)
 	send(counter, "malformed_requests_total", "Connections closed and messages dropped because of a malformed frame.", stats.MalformedCount.Load(), nil)
 	send(counter, "overloaded_requests_total", "Requests refused because of congestion or a full queue.", stats.OverloadedCount.Load(), nil)
+	send(counter, "shed_requests_total", "Requests refused by their priority because the server was overloaded.", stats.ShedCount.Load(), nil)
 	for stage, count := range map[string]uint64{"request": stats.ExpiredRequestCount.Load(), "reply": stats.ExpiredReplyCount.Load()} {
 		send(counter, "expired_messages_total", "Requests not executed and replies not sent because their deadline had passed.", count, prometheus.Labels{"message": stage})
 	}

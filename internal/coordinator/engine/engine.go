@@ -69,7 +69,8 @@ type Engine struct {
 	accusationRounds *rpc.Budget
 	// audits limits the calls of auditClaim, because a large cluster can have dozens of liars.
 	audits         *rpc.Budget
-	nextExchangeAt atomic.Int64 // see exchangeMaps
+	nextExchangeAt atomic.Int64  // see exchangeMaps
+	prioritySeed   atomic.Uint64 // 0 until the first call
 
 	mutex        sync.Mutex // guards the fields below
 	servers      []*server  // in order of first use

@@ -25,7 +25,9 @@ type Operation struct {
 	Deadline time.Duration
 	// CallerDeadline, unless zero, is Deadline on the monotonic clock, which no step of the wall clock moves.
 	CallerDeadline time.Time
-	Read           register.ReadOptions
+	// Caller separates the users of one client, whose calls overloaded servers shed independently.
+	Caller uint64
+	Read   register.ReadOptions
 	// At most one of the next two is set, and none in a read.
 	Prepare *register.PrepareOptions
 	Store   *register.StoreOptions

@@ -98,6 +98,7 @@ func (c *connection) accept(dialedAt time.Duration) {
 		c.isDialed = true
 		c.abortUnless(&c.isEstablished)
 		c.sendToServer(clientHelloBytes, func() {
+			e.chargeProcessor(e.costs.perHandshake)
 			if e.drawLie() != stallHandshakes {
 				c.sendToClient(serverFlightBytes, func() { c.establish(roundTrip) })
 			}

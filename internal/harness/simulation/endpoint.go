@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
@@ -28,6 +29,7 @@ type endpoint struct {
 	roundTrip time.Duration // without jitter and queues
 	// uplink and downlink, if they have a limit, replace those of the workstations.
 	uplink, downlink bottleneck
+	processor
 
 	keyring     *datagram.Keyring
 	keyringDisk *memfs.FS // the disk that holds keyring
@@ -92,13 +94,20 @@ func (e *endpoint) issueGrant(w *workstation) (issued control.Grant, keys datagr
 	return issued, keys
 }
 
-func (e *endpoint) handleDatagram(data []byte, source netip.AddrPort) {
-	if !e.server.isRunning() || e.lieAboutDatagram(data, source) {
+func (e *endpoint) handleDatagrams(socketDelay time.Duration, batch ...queuedDatagram) {
+	if !e.server.isRunning() {
+		return
+	}
+	batch = slices.DeleteFunc(batch, func(next queuedDatagram) bool { return e.lieAboutDatagram(next.data, next.source) })
+	if len(batch) == 0 {
 		return
 	}
 	datagrams := e.getDatagramServer()
 	e.isInBatch = true
-	datagrams.HandleDatagram(data, udp.Path{Remote: source})
+	datagrams.BeginBatch(socketDelay, len(batch))
+	for _, next := range batch {
+		datagrams.HandleDatagram(next.data, udp.Path{Remote: next.source})
+	}
 	datagrams.EndBatch()
 	e.endBatch()
 }
@@ -111,6 +120,7 @@ func (e *endpoint) Send(batch *udp.Batch) {
 func (e *endpoint) sendDatagram(data []byte, destination netip.AddrPort) {
 	s := e.server.sim
 	w := s.hosts[destination.Port()].workstation
+	e.chargeProcessor(e.costs.perDatagram)
 	s.sendPacket(&packet{workstation: w, endpoint: e, isReply: true, byteCount: len(data), arrive: func() {
 		if destination == w.address {
 			w.client.HandleDatagram(data, udp.Path{})
@@ -126,7 +136,12 @@ func (e *endpoint) handleRequest(responder transportserver.Responder, request *w
 	c := &call{
 		host: s.hostsByCertificate[responder.Identity().ID], server: e.server, request: request.Clone(), responder: responder,
 	}
-	if !e.lieAboutRequest(c) {
+	e.chargeProcessor(e.costs.perRequest)
+	switch {
+	case e.lieAboutRequest(c):
+	case request.Kind == wire.KindStore && e.timePerStore != 0:
+		s.schedule(e.reserveDisk(), func() { s.transmit(message{call: c}) })
+	default:
 		s.transmit(message{call: c})
 	}
 }

@@ -111,11 +111,14 @@ func (s *simulation) schedulePacket(p *packet) {
 	}
 }
 
-// passServerLink is schedulePacket for a path whose bottleneck is the server's link, which drops nothing.
+// passServerLink is schedulePacket for a path whose bottleneck is the server's link. Only its uplink drops datagrams.
 func (s *simulation) passServerLink(p *packet, pathDelay time.Duration) {
 	if p.isReply {
-		queueingDelay, _ := p.endpoint.uplink.enqueue(s.now, p)
-		s.scheduleOn(p.workstation.host, queueingDelay+pathDelay, p.arrive)
+		if queueingDelay, isDropped := p.endpoint.uplink.enqueue(s.now, p); isDropped {
+			s.counts[CountQueueDrops]++
+		} else {
+			s.scheduleOn(p.workstation.host, queueingDelay+pathDelay, p.arrive)
+		}
 		return
 	}
 	s.schedule(pathDelay, func() {

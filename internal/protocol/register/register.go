@@ -28,8 +28,8 @@ var (
 	ErrUnavailable = sentinel.New("unavailable")
 	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect.
 	ErrOutcomeUnknown = sentinel.New("outcome unknown")
-	// ErrOverloaded accompanies ErrUnavailable if the client itself refused an operation, and sent no request for it.
-	ErrOverloaded = sentinel.New("client is overloaded")
+	// ErrOverloaded accompanies ErrUnavailable if the client itself or more than b members refused an operation because of load.
+	ErrOverloaded = sentinel.New("overloaded")
 	// ErrGenerationChanged accompanies either outcome if a write has stopped at a new generation; see cluster.Recovery.
 	ErrGenerationChanged = errors.New("an administrator began to settle or recover the record during the call")
 )

@@ -23,6 +23,7 @@ const (
 	fieldAsksLoad
 	fieldIsRoutine
 	fieldAsksTermChanges
+	fieldPriority
 
 	// These two share a bit that only a Store uses, which servers of earlier releases ignore in other requests.
 	fieldAsksClocks       = fieldIsReplaced
@@ -74,6 +75,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.AsksLoad, fieldAsksLoad)
 	fields.addIf(r.IsRoutine, fieldIsRoutine)
 	fields.addIf(r.AsksTermChanges, fieldAsksTermChanges)
+	fields.addIf(r.Priority != 0, fieldPriority)
 	fields.addIf(r.AsksClocks, fieldAsksClocks)
 	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
 	fields.addIf(r.IsBlind, fieldIsBlind)
@@ -147,6 +149,9 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	if fields.contains(fieldPriorInspection) {
 		c.codeUint64(&r.PriorInspection.OpeningID)
 		c.codeVarint(&r.PriorInspection.Number)
+	}
+	if fields.contains(fieldPriority) {
+		codeEnum(c, &r.Priority, MaxCallPriority)
 	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)

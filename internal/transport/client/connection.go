@@ -189,6 +189,11 @@ func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpect
 	return true
 }
 
+func (s *connection) HandleRefusal(now time.Duration, id uint64, cutoff wire.Priority) {
+	s.HandleCutoff(now, cutoff)
+	s.HandleFailure(id, id, rpc.ErrBusy)
+}
+
 func (s *connection) HandleInput(now time.Duration, byteCount, frameBytes int) {
 	if s.partialFrameSince != 0 && now-s.partialFrameSince > slowReplyTime {
 		s.HandleDownloadProgress(now, byteCount, frameBytes)

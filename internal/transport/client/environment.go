@@ -59,6 +59,8 @@ type ConnectionHandler interface {
 	HandleProgress(now time.Duration, partialBytes int)
 	HandleUploadProgress(now time.Duration)
 	HandleBatchEnd()
+	// HandleRefusal receives a control.KindBusy frame.
+	HandleRefusal(now time.Duration, id uint64, cutoff wire.Priority)
 	// HandleInput follows the replies of one read, which had byteCount bytes. frameBytes is the whole size of the frame that it left incomplete, or 0.
 	HandleInput(now time.Duration, byteCount, frameBytes int)
 	// ProbeServer sends a probe if the server can be reached by datagrams. It may overlap any other call.

@@ -31,6 +31,8 @@ type message struct {
 	// These describe the request, and are zero in a probe.
 	attempt         rpc.Attempt
 	kind            wire.Kind
+	priority        wire.Priority
+	isRedundant     bool // see wire.Request
 	record          wire.RecordID
 	replyBytes      int // the most that a correct server sends
 	window          time.Duration
@@ -80,6 +82,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	numbered := *request
 	numbered.ID, numbered.Deadline = attempt.ID, min(attempt.Deadline-now, datagram.MaxMessageAge)
 	numbered.AsksBacklog = attempt.AsksBacklog
+	numbered.Priority = 0 // The envelope has it.
 	if now >= r.reportsMutedUntil {
 		numbered.QueueingDelay = attempt.QueueingDelay
 	}
@@ -90,6 +93,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	m.payload = wire.AppendRequest(make([]byte, 0, typicalFrameBytes+request.GetPayloadBytes()), &numbered)
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline
 	m.replyBytes, m.window, m.isWaiting = request.GetReplyLimit(), request.Window, true
+	m.priority, m.isRedundant = request.Priority, request.IsRedundant
 	m.sizeLimit = m.getSizeLimit(now)
 	m.hasTable = (len(request.Table) > 0 || request.TableChoice == wire.TableAny) && len(request.Value) <= smallMessageBytes
 	m.transmitLocked(now)
@@ -132,7 +136,11 @@ func (m *message) transmitLocked(now time.Duration) {
 }
 
 func (m *message) getEnvelope() datagram.Envelope {
-	return datagram.Envelope{Type: datagram.TypeRequest, ID: m.id, Cookie: m.grant.Cookie}
+	envelope := datagram.Envelope{Type: datagram.TypeRequest, ID: m.id, Cookie: m.grant.Cookie, Priority: m.priority}
+	if m.isRedundant && m.transmissionCount == 0 { // A repetition shows that the call needs the reply.
+		envelope.Priority = m.priority.GetRedundant()
+	}
+	return envelope
 }
 
 func (m *message) isProbe() bool { return m.kind == 0 }
@@ -145,6 +153,7 @@ func (m *message) moveLocked(now time.Duration, needsConnection bool) {
 	if err := wire.DecodeRequest(body, held.request); err != nil {
 		panic(err) // This process has encoded it.
 	}
+	held.request.Priority = m.priority
 	m.route.placeAgainLocked(now, held)
 }
 

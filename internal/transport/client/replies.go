@@ -23,6 +23,10 @@ func (c *Client) HandleDatagram(data []byte, _ udp.Path) {
 	if !isValid || packet.Type == datagram.TypeRequest {
 		return
 	}
+	if packet.Type == datagram.TypeBusy {
+		c.handleRefusal(packet.ID, packet.Cutoff)
+		return
+	}
 	m, payload, transmission := c.openReply(&packet)
 	err := control.VisitFrames(payload, func(body []byte) error { return c.handleFrame(m, transmission, body) })
 	c.reply.Value, c.reply.Table, c.reply.Control = nil, nil, nil
@@ -40,6 +44,23 @@ func (c *Client) EndBatch() {
 	if c.batchReceiver != nil {
 		c.batchReceiver.HandleBatchEnd()
 		c.batchReceiver = nil
+	}
+}
+
+// handleRefusal ends a request that its server sheds. The refusal also shows that the path carries datagrams.
+// It may be forged, so it ends only a request that has a priority, and changes nothing that outlasts a few seconds.
+func (c *Client) handleRefusal(id datagram.MessageID, cutoff wire.Priority) {
+	now := c.lock()
+	m := c.messages[id]
+	isRefused := m != nil && m.isWaiting && m.priority != 0
+	if isRefused {
+		m.removeLocked()
+		c.contactAt, m.route.silentAloneSince = now, 0
+	}
+	c.unlock()
+	if isRefused {
+		m.route.receiver.HandleCutoff(now, cutoff)
+		m.route.receiver.HandleFailure(m.attempt.ID, m.attempt.ID, rpc.ErrBusy)
 	}
 }
 
@@ -64,6 +85,9 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 		return nil, nil, 0
 	}
 	m.recordFragmentLocked(now, &fragment)
+	if m.priority != 0 {
+		m.route.receiver.HandleCutoff(now, packet.Cutoff)
+	}
 	m.replyFragmentBytes = min(max(m.replyFragmentBytes, int(fragment.Count)*datagram.MaxBytes), m.sizeLimit)
 	payload, _ = m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
 	return m, payload, fragment.Transmission
@@ -105,7 +129,11 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 
 // handleFrame holds no lock while it passes a reply to the receiver.
 func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error {
-	if body[0] >= control.KindOversize {
+	if _, cutoff, isMatch := control.ParseBusyFrame(body); isMatch {
+		c.handleRefusal(m.id, cutoff)
+		return nil
+	}
+	if body[0] >= control.MinKind {
 		now := c.lock()
 		defer c.unlock()
 		if c.messages[m.id] != m {

@@ -229,6 +229,12 @@ func (t *tlsConnection) HandleFrame(body []byte, messages *tlsconn.Messages) err
 		t.handler.HandleProgress(t.batchTime, 0)
 		return nil
 	}
+	if id, cutoff, isMatch := control.ParseBusyFrame(body); isMatch {
+		t.unansweredCount.Add(-1)
+		t.input.AddFrame(len(body), false, false, t.requestCount.Load())
+		t.handler.HandleRefusal(t.batchTime, id, cutoff)
+		return nil
+	}
 	if err := wire.DecodeReply(body, &messages.Reply); err != nil {
 		return err
 	}

@@ -24,6 +24,11 @@ const (
 	KindRetry    = 0xfa // the message had a wrong time, or came from another address than its cookie's
 	KindDelay    = 0xf9 // admission control delays a request
 	KindOversize = 0xf8 // a reply does not fit, so the client repeats the request over TLS
+
+	// On both, and only in answer to a request that has a priority:
+	KindBusy = 0xf7 // the server sheds a request
+	// MinKind is the lowest of these.
+	MinKind = KindBusy
 )
 
 // AppendFrame appends a control frame to output.
@@ -42,6 +47,19 @@ func ParseNumberFrame(body []byte, kind byte) (number uint64, isMatch bool) {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(body[1:]), true
+}
+
+// AppendBusyFrame appends the refusal of the request with the given ID.
+func AppendBusyFrame(output []byte, id uint64, cutoff wire.Priority) []byte {
+	return AppendFrame(output, KindBusy, append(binary.BigEndian.AppendUint64(make([]byte, 0, 9), id), byte(cutoff)))
+}
+
+// ParseBusyFrame is the inverse of AppendBusyFrame.
+func ParseBusyFrame(body []byte) (id uint64, cutoff wire.Priority, isMatch bool) {
+	if len(body) != 1+8+1 || body[0] != KindBusy {
+		return 0, 0, false
+	}
+	return binary.BigEndian.Uint64(body[1:]), wire.Priority(body[9]), true
 }
 
 // NewProbeFrame returns a probe of frameBytes, including its header.

@@ -12,6 +12,8 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -42,12 +44,17 @@ const (
 // Type is the first byte of a datagram. Another version of the format would use other values.
 type Type uint8
 
-// A rejection says that the server could not authenticate a request. It is not authenticated itself.
+// A rejection says that the server could not authenticate a request, and a busy reply that it sheds one.
+// Neither is authenticated, but both repeat the request's unpredictable ID.
 const (
 	TypeRequest Type = iota + 1
 	TypeReply
 	TypeRejection
+	TypeBusy
 )
+
+// priorityFlag marks the first byte of a request that has a priority. The other bits are that priority.
+const priorityFlag = 0x80
 
 // MessageID is a random number that names a request message. Its replies repeat it.
 type MessageID [16]byte
@@ -83,16 +90,27 @@ type Envelope struct {
 	Type   Type
 	ID     MessageID
 	Cookie []byte // only in a request
+	// Priority is only in a request. The server can shed that before any decryption.
+	Priority wire.Priority
+	// Cutoff, unless 0, is the lowest priority that the sender of a reply sheds. It takes the cookie's position.
+	Cutoff wire.Priority
 }
 
 func (e *Envelope) appendTo(output []byte) []byte {
-	output = append(append(output, byte(e.Type)), e.ID[:]...)
+	firstByte := byte(e.Type)
+	if e.Priority != 0 {
+		firstByte = priorityFlag | byte(e.Priority)
+	}
+	output = append(append(output, firstByte), e.ID[:]...)
+	if e.Cutoff != 0 {
+		return append(output, 0, 1, byte(e.Cutoff))
+	}
 	return append(binary.BigEndian.AppendUint16(output, uint16(len(e.Cookie))), e.Cookie...)
 }
 
 // GetCapacity returns the size of the payload that fills exactly one datagram.
 func (e *Envelope) GetCapacity() int {
-	return MaxBytes - clearHeaderBytes - len(e.Cookie) - sealOverheadBytes - sealedHeaderBytes
+	return MaxBytes - clearHeaderBytes - len(e.Cookie) - int(min(e.Cutoff, 1)) - sealOverheadBytes - sealedHeaderBytes
 }
 
 // Header holds the encrypted fields that every fragment of one transmission repeats.
@@ -172,6 +190,11 @@ func NewRejection(id MessageID) []byte {
 	return (&Envelope{Type: TypeRejection, ID: id}).appendTo(make([]byte, 0, clearHeaderBytes))
 }
 
+// AppendBusyReply appends the refusal of the request with the given ID. It is shorter than any request.
+func AppendBusyReply(output []byte, id MessageID, cutoff wire.Priority) []byte {
+	return (&Envelope{Type: TypeBusy, ID: id, Cutoff: cutoff}).appendTo(output)
+}
+
 // Packet is a datagram that has not been authenticated. It aliases the datagram's bytes.
 type Packet struct {
 	Envelope
@@ -187,9 +210,16 @@ func ParsePacket(data []byte) (packet Packet, isValid bool) {
 	if end > len(data) {
 		return Packet{}, false
 	}
-	packet = Packet{Envelope{Type(data[0]), MessageID(data[1:]), data[clearHeaderBytes:end]}, data[:end], data[end:]}
+	envelope := Envelope{Type: Type(data[0]), ID: MessageID(data[1:]), Cookie: data[clearHeaderBytes:end]}
+	if data[0] > priorityFlag {
+		envelope.Type, envelope.Priority = TypeRequest, wire.Priority(data[0]-priorityFlag)
+	}
+	if envelope.Type != TypeRequest && len(envelope.Cookie) == 1 && envelope.Cookie[0] != 0 {
+		envelope.Cutoff, envelope.Cookie = wire.Priority(envelope.Cookie[0]), nil
+	}
+	packet = Packet{envelope, data[:end], data[end:]}
 	isSealed := (packet.Type == TypeRequest || packet.Type == TypeReply) && len(packet.ciphertext) >= sealOverheadBytes+sealedHeaderBytes
-	return packet, isSealed || packet.Type == TypeRejection
+	return packet, isSealed || packet.Type == TypeRejection || packet.Type == TypeBusy
 }
 
 // Fragment is the authenticated content of one datagram.

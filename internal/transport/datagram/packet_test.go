@@ -58,7 +58,7 @@ func TestMessagesSurviveReorderingAndDuplication(t *testing.T) {
 }
 
 func TestEveryChangedBitAndTruncationIsDetected(t *testing.T) {
-	data := sealPayload(Envelope{TypeRequest, NewMessageID(), []byte("cookie")}, []byte("payload"))[0]
+	data := sealPayload(Envelope{Type: TypeRequest, ID: NewMessageID(), Cookie: []byte("cookie"), Priority: 5}, []byte("payload"))[0]
 	for bit := range 8 * len(data) {
 		changed := bytes.Clone(data)
 		changed[bit/8] ^= 1 << (bit % 8)

@@ -100,6 +100,8 @@ type Receiver interface {
 	// HandleFailure reports that the requests with IDs from firstID to lastID will get no reply.
 	// If err wraps ErrMalformedReply, it counts as evidence against the server.
 	HandleFailure(firstID, lastID uint64, err error)
+	// HandleCutoff reports the lowest priority that the server sheds, or 0 for none. It takes no lock, so the Link may hold its own.
+	HandleCutoff(now time.Duration, cutoff wire.Priority)
 	// HandleBatchEnd follows each read, and so each run of calls of HandleReply.
 	HandleBatchEnd()
 	// Health takes no lock, so the Link may hold its own.

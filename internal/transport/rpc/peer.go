@@ -52,6 +52,7 @@ type Peer struct {
 	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
 	isUploading    atomic.Bool     // likewise; see Attempt.IsBehindUpload
+	cutoff         cutoffReport
 	timerCallbacks sync.WaitGroup
 
 	latestInspection atomic.Pointer[wire.Inspection] // written under mutex and read without it
@@ -102,6 +103,8 @@ func (p *Peer) SendValue(
 		return fmt.Errorf("kind is %v, but handler is nil", request.Kind)
 	case timeout <= 0:
 		return ErrTimeout
+	case request.Priority.IsShedAt(p.cutoff.getCutoff(now, localRefusalTime)):
+		return ErrBusy
 	}
 	largeBytes := 0
 	if request.GetPayloadBytes() > MaxSmallBytes {

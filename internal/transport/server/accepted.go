@@ -97,6 +97,7 @@ func (a *acceptedConnection) BeginBatch() {
 	a.isInBatch.Store(true)
 	a.batchTime = clock.Now()
 	a.lastReadAt.Store(int64(a.batchTime))
+	a.measureInputAge()
 }
 
 func (a *acceptedConnection) PrefetchFrames(frames []byte, messages *tlsconn.Messages) {

@@ -32,8 +32,9 @@ type parsedRequest struct {
 // datagramBatch is the state of one goroutine that takes datagrams from the socket to their replies.
 // Several may share a server, and get any of a message's fragments.
 type datagramBatch struct {
-	server *DatagramServer
-	load   loadMeter
+	server      *DatagramServer
+	load        loadMeter
+	socketDelay time.Duration // see BeginBatch
 
 	plaintext [datagram.MaxBytes]byte
 	requests  []parsedRequest // of the current message
@@ -52,6 +53,9 @@ func (b *datagramBatch) HandleDatagram(data []byte, path udp.Path) {
 		s.Counters.InvalidCount.Add(1)
 		return
 	}
+	if b.shedDatagram(&packet, path) {
+		return
+	}
 	now := s.environment.GetWallTime()
 	session := s.findSession(now, path.Remote, packet.Cookie)
 	var fragment datagram.Fragment
@@ -67,6 +71,7 @@ func (b *datagramBatch) HandleDatagram(data []byte, path udp.Path) {
 		server: s, session: session, path: path, id: packet.ID, transmission: fragment.Transmission, isListed: true,
 		receivedAt: s.clock.Now(), replyLimit: min(cmp.Or(fragment.ReplyLimit, math.MaxInt), datagram.MaxPayloadBytes),
 	}
+	r.priority = packet.Priority
 	b.responders = append(b.responders, r)
 	b.load.addDatagram(r.receivedAt, session.number)
 	b.handleFragment(r, fragment, s.options.Keyring.GetMessageTime(now, r.receivedAt)-fragment.Time)
@@ -171,6 +176,7 @@ func (b *datagramBatch) handleMessage(r *datagramResponder, payload []byte, age 
 		if request.AsksBacklog {
 			r.asksBacklog.Store(true)
 		}
+		request.Priority = min(r.priority, wire.MaxCallPriority)
 		c.requestBytes = b.requests[index].byteCount
 		result := b.server.handleRequest(c, request)
 		hasExpired = hasExpired || result.hasExpired

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/admission"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/udp"
@@ -21,6 +22,7 @@ type datagramResponder struct {
 	path         udp.Path
 	id           datagram.MessageID
 	transmission uint8
+	priority     wire.Priority
 	receivedAt   time.Duration
 	replyLimit   int // for the replies and follow-ups; control frames may exceed it
 	// chargedBytes is the part of replyBytes that finishRequest has reported.
@@ -109,7 +111,11 @@ func (r *datagramResponder) sealReplies(header datagram.Header, output *datagram
 	}
 	if len(*queued) > 0 {
 		header.Transmission = r.transmission
-		output.AddMessage(r.path, r.session.ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: r.id}, header, *queued)
+		envelope := datagram.Envelope{Type: datagram.TypeReply, ID: r.id}
+		if r.priority != 0 {
+			envelope.Cutoff = r.server.Shedder.GetCutoff()
+		}
+		output.AddMessage(r.path, r.session.ciphers, envelope, header, *queued)
 	}
 	*queued = (*queued)[:0]
 	replyBufferPool.Put(queued)
@@ -140,6 +146,7 @@ func (s *DatagramServer) sendReplies(responders []*datagramResponder, output *da
 // recordStoreTime follows a high quantile of the time until a Store's reply: the estimate rises quickly and
 // falls slowly. Clients add it to a Store's retransmission timeout. Losing a concurrent update is harmless.
 func (s *DatagramServer) recordStoreTime(sample time.Duration) {
+	s.Shedder.RecordDelay(admission.ResourceDiskWrites, sample, 1)
 	estimate, divisor := s.storeTime.Load(), int64(64)
 	if int64(sample) > estimate {
 		divisor = 2

@@ -106,6 +106,11 @@ func (s *DatagramServer) FillGrant(grant *control.Grant, session datagram.Sessio
 	grant.Cookie = key.SealCookie(session)
 }
 
+// BeginBatch implements udp.BatchHandler.
+func (s *DatagramServer) BeginBatch(socketDelay time.Duration, datagramCount int) {
+	s.batch.BeginBatch(socketDelay, datagramCount)
+}
+
 // HandleDatagram authenticates data, and executes the message that it completes. It does not retain data.
 func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
 	s.batch.HandleDatagram(data, path)

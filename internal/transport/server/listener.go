@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -67,11 +68,12 @@ type ListenerOptions struct {
 // Listener is the server end of the transport.
 type Listener struct {
 	*pipeline
-	netListener   net.Listener
-	socket        udp.ServerSocket // nil without a PacketConn
-	datagrams     *DatagramServer  // likewise
-	handshakes    *handshakeLimiter
-	acceptedCount uint32 // owned by Serve
+	netListener    net.Listener
+	socket         udp.ServerSocket // nil without a PacketConn
+	datagrams      *DatagramServer  // likewise
+	handshakes     *handshakeLimiter
+	acceptedCount  uint32       // owned by Serve
+	nextInputAgeAt atomic.Int64 // see measureInputAge
 
 	mutex       sync.Mutex
 	connections map[*acceptedConnection]struct{} // established ones

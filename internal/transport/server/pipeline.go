@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/admission"
+	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/util/clock"
 )
 
@@ -75,12 +76,14 @@ type pipeline struct {
 	startGoroutine func(func())
 	goroutines     sync.WaitGroup
 	Admission      *admission.Controller
+	Shedder        admission.Shedder
 	Counters       Counters
 	backlog        backlogMeter
 	warnings       rate.Sometimes // remote hosts must not be able to fill the log
 
-	delayedCount atomic.Int32 // requests that wait for their timers
-	installCount atomic.Int32 // the goroutines of Exchanges
+	storeCount   atomic.Uint64 // see admission.Totals
+	delayedCount atomic.Int32  // requests that wait for their timers
+	installCount atomic.Int32  // the goroutines of Exchanges
 }
 
 func newPipeline(options ListenerOptions, clock clock.Clock, random func() uint64) *pipeline {
@@ -115,6 +118,14 @@ func (p *pipeline) handleRequest(c call, request *wire.Request) outcome {
 	if request.Deadline != 0 && request.Deadline < c.receivedAt {
 		p.Counters.ExpiredRequestCount.Add(1)
 		return outcome{hasExpired: true}
+	}
+	if cutoff, isShed := p.checkPriority(c, request); isShed {
+		p.Counters.ShedCount.Add(1)
+		c.sender.WriteRaw(control.AppendBusyFrame(nil, request.ID, cutoff))
+		return outcome{}
+	}
+	if request.Kind == wire.KindStore {
+		p.storeCount.Add(1)
 	}
 	delay, isAdmitted := p.admitRequest(c, request)
 	switch {

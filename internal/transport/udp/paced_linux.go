@@ -4,6 +4,7 @@ import (
 	"os"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -147,6 +148,11 @@ func (s *pacedSocket) handleBatch(descriptor uintptr, r *receiver) (isFull bool)
 		s.startHelper(descriptor)
 	}
 	if count > 0 {
+		var socketDelay time.Duration
+		if count == vectorLength {
+			socketDelay = getLastDatagramAge(descriptor)
+		}
+		r.handler.BeginBatch(socketDelay, count)
 		r.vector.visitDatagrams(count, r.handler.HandleDatagram)
 		r.handler.EndBatch()
 	}
@@ -154,6 +160,16 @@ func (s *pacedSocket) handleBatch(descriptor uintptr, r *receiver) (isFull bool)
 		r.sleeper.YieldBefore(time.Millisecond) // A socket that never empties must not starve the other goroutines.
 	}
 	return r.fullCount > 0
+}
+
+// getLastDatagramAge returns 0 if the kernel has no timestamp. The first call turns timestamps on.
+func getLastDatagramAge(descriptor uintptr) time.Duration {
+	var receivedAt unix.Timespec
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCGSTAMPNS, uintptr(unsafe.Pointer(&receivedAt)))
+	if errno != 0 {
+		return 0
+	}
+	return max(time.Duration(time.Now().UnixNano()-receivedAt.Nano()), 0)
 }
 
 // startHelper does nothing if all helpers run. A helper ends once the socket is empty.

@@ -16,6 +16,7 @@ type scriptedHandler struct {
 
 func (h *scriptedHandler) HandleDatagram(data []byte, path Path) { h.handle(data, path) }
 func (*scriptedHandler) EndBatch()                               {}
+func (*scriptedHandler) BeginBatch(time.Duration, int)           {}
 func (h *scriptedHandler) GetPollInterval() time.Duration {
 	return time.Duration(h.pollInterval.Load())
 }

@@ -10,6 +10,9 @@ const MaxBatchCount = 32
 
 // BatchHandler takes the datagrams of one goroutine.
 type BatchHandler interface {
+	// BeginBatch precedes the datagrams of one read, on Linux. socketDelay is how long the last of them has waited,
+	// or 0 if the read has emptied the socket.
+	BeginBatch(socketDelay time.Duration, datagramCount int)
 	// HandleDatagram must not retain data.
 	HandleDatagram(data []byte, path Path)
 	// EndBatch follows the HandleDatagram calls of one read.

@@ -1,0 +1,162 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/rpc"
+)
+
+// This file is the client's part of overload control: it gives calls their priorities, ends
+// those that the members shed, and keeps the others from adding load. See docs/transport.md.
+
+const (
+	// A caller keeps its priority for priorityPeriod, so that the read and the write of an edit are shed together.
+	priorityPeriod = 2 * time.Second
+
+	// Members whose cutoff is at most severeCutoff shed a quarter of the calls or more. A retry would then only add
+	// load, so a call waits severeRefusalTime for the replies in flight. Otherwise it retries for mildRefusalTime.
+	severeCutoff      = wire.MaxCallPriority - wire.MaxCallPriority/4
+	severeRefusalTime = 150 * time.Millisecond
+	mildRefusalTime   = 600 * time.Millisecond
+
+	// replyPollInterval is how often a postponed repetition checks for replies.
+	replyPollInterval = 20 * time.Millisecond
+)
+
+var errMembersBusy = fmt.Errorf("%w: too many members answer that %w", register.ErrOverloaded, rpc.ErrBusy)
+
+// shedding is the part of an execution that this file uses.
+type shedding struct {
+	priority wire.Priority
+	// Of the members with an outcome, busy has those whose latest one is a refusal.
+	answered, busy quorum.Set
+	refusedAt      time.Duration // since when over b members are busy, or 0
+}
+
+// getPriority returns the current priority of a caller's reads.
+func (e *Engine) getPriority(now time.Duration, caller uint64) wire.Priority {
+	seed := e.prioritySeed.Load() ^ caller
+	// The offset keeps the periods of different callers from ending together.
+	period := (now + time.Duration(seed%uint64(priorityPeriod))) / priorityPeriod
+	var input [8]byte
+	binary.LittleEndian.PutUint64(input[:], uint64(period))
+	return 1 + wire.Priority(xxh3.HashSeed(input[:], seed)%uint64(wire.MaxCallPriority))
+}
+
+// startShedding precedes the first request in an epoch. seed is random.
+//
+// Servers never shed a repair, nor a write that has stored its value or met another writer. Those have used the servers already.
+func (e *execution) startShedding(seed uint64) {
+	e.shedding = shedding{}
+	j := e.job.Load()
+	hasBegun := j.storeOptions != nil || (j.prepareOptions != nil && j.prepareOptions.FailureCount > 0)
+	if hasBegun || j.readOptions.CatchUp != nil || !e.view.clusterMap.RequiresRelease8() {
+		return
+	}
+	if e.engine.prioritySeed.Load() == 0 {
+		e.engine.prioritySeed.CompareAndSwap(0, seed)
+	}
+	e.priority = e.engine.getPriority(e.now, j.caller)
+	if !j.isRead() {
+		// A Prepare needs q members, so it gets a margin over the read that precedes it.
+		e.priority -= e.priority / 3
+	}
+}
+
+// setPriority precedes the transmission of request. x+b members answer a read whichever b are faulty,
+// so its further first requests are redundant. Shedding those costs no call.
+func (e *execution) setPriority(request *wire.Request) {
+	request.Priority, request.IsRedundant = 0, false
+	if !request.Kind.IsLookup() || request.IsWriteBack || e.priority == 0 {
+		return
+	}
+	request.Priority = e.priority
+	if request.Kind == wire.KindRead && e.answered == 0 && e.job.Load().isRead() {
+		thresholds := e.view.clusterMap.Thresholds()
+		request.IsRedundant = e.requestCount >= thresholds.Exclusion+thresholds.Faults && e.requestCount < len(e.members)
+	}
+}
+
+// recordAdmission takes the error with which a request to member has ended, or nil for a reply.
+func (e *execution) recordAdmission(member int, err error) {
+	switch {
+	case err == nil:
+		e.busy.Remove(member)
+	case errors.Is(err, rpc.ErrBusy) && e.priority != 0:
+		e.busy.Add(member)
+	default:
+		return
+	}
+	e.answered.Add(member)
+	if e.busy == 0 || e.busy.Len() <= e.view.clusterMap.Faults {
+		e.refusedAt = 0
+	} else if e.refusedAt == 0 {
+		e.refusedAt = e.now
+	}
+}
+
+// getRefusalTime returns when the job fails with errMembersBusy, or 0. The refusals of b members never cause that.
+func (e *execution) getRefusalTime() time.Duration {
+	if e.refusedAt == 0 {
+		return 0
+	}
+	switch {
+	case !e.isCutoffReported(severeCutoff):
+		return e.refusedAt + mildRefusalTime
+	case len(e.members)-e.busy.Len() < e.countRequiredMembers():
+		return e.refusedAt
+	}
+	return e.refusedAt + severeRefusalTime
+}
+
+func (e *execution) isRefused(now time.Duration) bool {
+	refusalTime := e.getRefusalTime()
+	return refusalTime != 0 && now >= refusalTime
+}
+
+func (e *execution) countRequiredMembers() int {
+	if e.job.Load().isRead() {
+		return e.view.clusterMap.Thresholds().Exclusion
+	}
+	return e.view.clusterMap.Thresholds().WriteQuorum
+}
+
+// isCutoffReported reports whether a correct member sheds priority.
+func (e *execution) isCutoffReported(priority wire.Priority) bool {
+	memberCount := 0
+	for _, s := range e.members {
+		if priority.IsShedAt(s.peer.GetCutoff(e.now)) {
+			memberCount++
+		}
+	}
+	return memberCount > e.view.clusterMap.Faults
+}
+
+// postponeRepetition returns when to consider a repetition again, or 0 if one is allowed now.
+//
+// An idle client's timeouts date from before an overload, and only replies tell it of one. So until
+// rpc.StallTime, a call repeats nothing before over b members have answered, nor if those shed.
+// Overloaded members get no probes either, because they cannot shed those.
+func (e *execution) postponeRepetition(repetition *rpc.Repetition) time.Duration {
+	stallsAt, isOverloaded := repetition.StallsAt, e.isCutoffReported(wire.MaxPriority)
+	if isOverloaded {
+		repetition.StallsAt = 0
+	}
+	switch {
+	case e.now >= stallsAt:
+		return 0
+	case isOverloaded:
+		return stallsAt
+	case e.priority != 0 && e.answered.Len() <= e.view.clusterMap.Faults:
+		return e.now + replyPollInterval
+	}
+	return 0
+}

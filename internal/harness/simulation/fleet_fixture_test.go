@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/register"
+)
+
+const (
+	// fleetEditShare of the calls are edits, each a read and then a write.
+	fleetEditShare = 0.1
+	// fleetRecordCount keeps writers from meeting.
+	fleetRecordCount = 1024
+)
+
+// fleetScript has many independent workstations, whose calls arrive at random times whatever the earlier ones do.
+type fleetScript struct {
+	*loadScript
+	workstations []*workstation
+	calls        []*fleetCall
+}
+
+type fleetCall struct {
+	startedAt, duration      time.Duration
+	isEdit, isDone, isFailed bool
+	record                   *record
+}
+
+func newFleetScript(t testing.TB, seed uint64, serverCount, workstationCount int) *fleetScript {
+	layout := topology{faults: 2, groupSize: 10, serverCount: serverCount, partitionCount: 256}
+	s := &fleetScript{loadScript: newLoadScript(t, seed, layout, 0)}
+	writer := s.addClient()
+	for index := range uint32(fleetRecordCount) {
+		id := s.initialMap.GetFirstRecordID(index % uint32(layout.partitionCount))
+		id[4], id[5], id[6], id[7] = byte(s.random.Uint32()), byte(s.random.Uint32()), byte(index>>8), byte(index)
+		s.records = append(s.records, &record{id: id})
+		writer.newWrite(s.records[index], recordValueBytes).start(0)
+		s.runFor(2 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	for range workstationCount {
+		w := s.attachTransport(s.addHost(pki.RoleClient, s.adminStore.CloneInMemory()))
+		for range s.servers {
+			w.roundTrips = append(w.roundTrips, s.drawUniformDuration(28*time.Millisecond))
+		}
+		w.loadCookies(1000 * time.Hour)
+		s.workstations = append(s.workstations, w)
+	}
+	return s
+}
+
+func (s *fleetScript) startCall() {
+	w := drawElement(s.random, s.workstations...)
+	call := &fleetCall{startedAt: s.now, isEdit: s.drawBool(fleetEditShare), record: drawElement(s.random, s.records...)}
+	s.calls = append(s.calls, call)
+	finish := func(e *execution) {
+		call.isDone, call.isFailed, call.duration = true, e.err != nil, s.now-call.startedAt
+	}
+	read := w.newRead(call.record, register.ReadOptions{})
+	read.onDone = func() {
+		if !call.isEdit || read.err != nil {
+			finish(read)
+			return
+		}
+		write := w.newWrite(call.record, recordValueBytes)
+		write.onDone = func() { finish(write) }
+		write.start(operationTimeout)
+	}
+	read.start(operationTimeout)
+}
+
+// fleetPhase is a period with one rate of calls.
+type fleetPhase struct {
+	calls                  []*fleetCall
+	duration               time.Duration
+	packetCount, dialCount int
+}
+
+func (s *fleetScript) countPackets() (packetCount int) {
+	for _, w := range s.workstations {
+		packetCount += w.sentPacketCount
+	}
+	return packetCount
+}
+
+// runPhase returns before its last calls have ended. See finishCalls.
+func (s *fleetScript) runPhase(callsPerSecond float64, duration time.Duration) fleetPhase {
+	callCount, packetCount, dialCount := len(s.calls), s.countPackets(), s.counts[CountDials]
+	for end := s.now + duration; s.now < end; s.startCall() {
+		s.runFor(time.Duration(s.random.ExpFloat64() / callsPerSecond * float64(time.Second)))
+	}
+	return fleetPhase{s.calls[callCount:], duration, s.countPackets() - packetCount, s.counts[CountDials] - dialCount}
+}
+
+func (s *fleetScript) finishCalls() {
+	for slices.ContainsFunc(s.calls, func(call *fleetCall) bool { return !call.isDone }) {
+		s.runFor(100 * time.Millisecond)
+	}
+}
+
+// fleetFigures summarizes a phase. Times are in seconds.
+type fleetFigures struct {
+	successesPerSecond, failedShare, editShare float64
+	readP99, failureP99                        float64 // of the successful reads, and of the failed calls
+	packetsPerCall, dialsPerCall               float64
+}
+
+func (p fleetPhase) summarize() fleetFigures {
+	var reads, failures []time.Duration
+	for _, call := range p.calls {
+		if call.isFailed {
+			failures = append(failures, call.duration)
+		} else if !call.isEdit {
+			reads = append(reads, call.duration)
+		}
+	}
+	callCount, successCount := float64(len(p.calls)), float64(len(p.calls)-len(failures))
+	return fleetFigures{
+		successesPerSecond: successCount / p.duration.Seconds(),
+		failedShare:        float64(len(failures)) / callCount,
+		editShare:          1 - float64(len(reads))/max(successCount, 1),
+		readP99:            findP99Seconds(reads),
+		failureP99:         findP99Seconds(failures),
+		packetsPerCall:     float64(p.packetCount) / callCount,
+		dialsPerCall:       float64(p.dialCount) / callCount,
+	}
+}
+
+func findP99Seconds(durations []time.Duration) float64 {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[len(durations)*99/100].Seconds()
+}

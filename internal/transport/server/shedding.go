@@ -1,0 +1,70 @@
+package server
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/admission"
+	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/udp"
+)
+
+// This file applies the decisions of admission.Shedder to datagrams and connections.
+
+// inputAgeInterval separates the system calls that measure how long the input of a connection has waited.
+const inputAgeInterval = 2 * time.Millisecond
+
+// updateCutoffs precedes each batch of requests.
+func (p *pipeline) updateCutoffs(now time.Duration) {
+	if p.Shedder.IsUpdateDue(now) {
+		p.Shedder.Update(now, admission.Totals{RequestCount: p.Counters.RequestCount.Load(), StoreCount: p.storeCount.Load()})
+	}
+}
+
+// checkPriority reports whether the server sheds a request that it has decoded, and the cutoff to tell its client.
+// A client applies that to reads too, so the cutoff for writes is not told.
+func (p *pipeline) checkPriority(c call, request *wire.Request) (cutoff wire.Priority, isShed bool) {
+	if request.Priority == 0 || c.principal.Role != pki.RoleClient {
+		return 0, false
+	}
+	p.Shedder.RecordSender(c.clientNumber)
+	p.Shedder.RecordReport(c.receivedAt, c.clientNumber, request.QueueingDelay)
+	cutoff = p.Shedder.GetCutoff()
+	isShedWrite := request.Kind.StartsWrite() && request.Priority.IsShedAt(p.Shedder.GetWriteCutoff())
+	return cutoff, isShedWrite || (!c.principal.UsesDatagrams && request.Priority.IsShedAt(cutoff))
+}
+
+// BeginBatch implements udp.BatchHandler.
+func (b *datagramBatch) BeginBatch(socketDelay time.Duration, datagramCount int) {
+	s := b.server
+	b.socketDelay = socketDelay
+	s.Shedder.RecordDelay(admission.ResourceProcessor, socketDelay, datagramCount)
+	s.updateCutoffs(s.clock.Now())
+}
+
+// shedDatagram reports whether it has refused packet, which costs no cryptography.
+func (b *datagramBatch) shedDatagram(packet *datagram.Packet, path udp.Path) bool {
+	cutoff := b.server.Shedder.GetCutoff()
+	if cutoff != 0 && packet.Priority != 0 && b.socketDelay > admission.MaxSocketDelay {
+		cutoff = min(cutoff, packet.Priority)
+	}
+	if !packet.Priority.IsShedAt(cutoff) {
+		return false
+	}
+	b.server.Counters.ShedCount.Add(1)
+	if !packet.Priority.IsRedundant() && b.socketDelay <= admission.MaxRefusalDelay {
+		b.output.Add(datagram.AppendBusyReply(b.plaintext[:0], packet.ID, cutoff), path)
+	}
+	return true
+}
+
+// measureInputAge follows a read. The age is that of the newest input, so a busy client's own queue does not count.
+func (a *acceptedConnection) measureInputAge() {
+	l := a.listener
+	if int64(a.batchTime) >= l.nextInputAgeAt.Load() {
+		l.nextInputAgeAt.Store(int64(a.batchTime + inputAgeInterval))
+		l.Shedder.RecordDelay(admission.ResourceProcessor, a.GetInputAge(), 1)
+	}
+	l.updateCutoffs(a.batchTime)
+}
