@@ -19,6 +19,8 @@ const (
 	ResourceProcessor Resource = iota
 	// ResourceLink has the queueing delay that clients report.
 	ResourceLink
+	// ResourceDiskReads has the time that values outside the page cache take.
+	ResourceDiskReads
 	// ResourceDiskWrites has the time for which Stores wait. It sheds only the requests that start a write.
 	ResourceDiskWrites
 	resourceCount
@@ -46,6 +48,10 @@ var tunings = [resourceCount]tuning{
 	},
 	ResourceLink: {
 		startDelay: 60 * time.Millisecond, targetDelay: 30 * time.Millisecond, maxDelay: 600 * time.Millisecond,
+		proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
+	},
+	ResourceDiskReads: {
+		startDelay: 80 * time.Millisecond, targetDelay: 40 * time.Millisecond, maxDelay: 600 * time.Millisecond,
 		proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
 	},
 	ResourceDiskWrites: {
@@ -139,7 +145,7 @@ func (s *Shedder) Update(now time.Duration, totals Totals) {
 		}
 		shares[resource] = s.controllers[resource].updateShare(&tunings[resource], input)
 	}
-	s.cutoff.Store(computeCutoff(min(shares[ResourceProcessor], shares[ResourceLink]), wire.MaxPriority))
+	s.cutoff.Store(computeCutoff(slices.Min(shares[:ResourceDiskWrites]), wire.MaxPriority))
 	s.writeCutoff.Store(computeCutoff(shares[ResourceDiskWrites], wire.MaxCallPriority))
 }
 
