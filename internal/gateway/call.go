@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"pickett.example/maskstore/internal/gateway/limits"
 )
 
@@ -25,6 +27,12 @@ type call struct {
 	memory        *limits.Request
 	isBatch       bool          // its reads run concurrently
 	queueDuration time.Duration // of its waits for memory so far
+}
+
+// getCaller identifies the user behind c as far as the gateway can: overloaded servers shed the calls of one
+// caller together. A token alone would not do, because one program may serve thousands of users.
+func (c *call) getCaller() uint64 {
+	return xxh3.HashString(c.client) ^ xxh3.HashString(c.request.RemoteAddr)
 }
 
 // Read fills up to one chunk from the request's body.

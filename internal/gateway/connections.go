@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"pickett.example/maskstore/internal/util/connectionlimit"
 )
 
@@ -50,6 +52,21 @@ type meteredConnection struct {
 
 func newConnectionLimit() *connectionlimit.Limit {
 	return &connectionlimit.Limit{MaxCount: maxConnectionCount, MaxBytes: maxConnectionBytes}
+}
+
+func registerEvictionCounters(registry prometheus.Registerer, limit *connectionlimit.Limit) {
+	for _, state := range []string{"idle", "busy"} {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "maskstore_gateway_evicted_connections_total", ConstLabels: prometheus.Labels{"state": state},
+			Help: "Connections closed at the limit of their count or memory, by their state.",
+		}, func() float64 {
+			idleCount, busyCount := limit.CountEvictions()
+			if state == "idle" {
+				return float64(idleCount)
+			}
+			return float64(busyCount)
+		}))
+	}
 }
 
 // getConnectionBytes returns what the open connections hold without a reservation.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/gateway/audit"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
@@ -81,7 +82,7 @@ func (h *handler) runOperation(c *call, operation, key string, memory operationM
 		}
 		limit := &records.MemoryLimit{ValueBytes: valueBytes, TryGrow: memory.tryReserve}
 		startedAt := time.Now()
-		err := runWatched(memory.getReservation(), timeout, limit, callStore)
+		err := runWatched(c.getCaller(), memory.getReservation(), timeout, limit, callStore)
 		if err == nil && !isRead(operation) {
 			return nil
 		}
@@ -105,8 +106,10 @@ func (h *handler) runOperation(c *call, operation, key string, memory operationM
 
 // runWatched does not use the request's context: a caller that closes only its sending half still
 // awaits a read's response, and an interrupted write could take effect late.
-func runWatched(reservation *limits.Reservation, timeout time.Duration, limit *records.MemoryLimit, callStore storeCall) error {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+func runWatched(
+	caller uint64, reservation *limits.Reservation, timeout time.Duration, limit *records.MemoryLimit, callStore storeCall,
+) error {
+	ctx, cancel := context.WithTimeout(coordinator.WithCaller(context.Background(), caller), timeout)
 	defer cancel()
 	stopWatching := reservation.WatchOperation(cancel)
 	err := callStore(ctx, timeout, limit)

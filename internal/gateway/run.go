@@ -121,6 +121,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	}
 	h.untilShutdown, h.beginShutdown = context.WithCancel(context.Background())
 	registry.MustRegister(newWatchGauge(&h.watchCount))
+	registerEvictionCounters(registry, connections)
 	return h, nil
 }
 

@@ -1,6 +1,11 @@
 package server
 
-import "sync"
+import (
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/util/clock"
+)
 
 const (
 	// maxConcurrentDiskReadCount reads wait in the kernel, each on its own thread.
@@ -11,16 +16,23 @@ const (
 
 // diskReadPool runs the reads that miss the page cache, so that they delay no other request. It has no idle goroutine.
 type diskReadPool struct {
-	afterRead func()
+	// afterRead gets the time from startRead to the end of the read.
+	afterRead func(delay time.Duration)
 	workers   sync.WaitGroup
 
 	mutex       sync.Mutex
 	workerCount int
-	queue       []func()
+	queue       []diskRead
+}
+
+type diskRead struct {
+	run       func()
+	startedAt time.Duration
 }
 
 // startRead implements replica.Options.StartDiskRead.
-func (p *diskReadPool) startRead(read func()) (isStarted bool) {
+func (p *diskReadPool) startRead(run func()) (isStarted bool) {
+	read := diskRead{run, clock.Now()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -35,22 +47,22 @@ func (p *diskReadPool) startRead(read func()) (isStarted bool) {
 	return true
 }
 
-func (p *diskReadPool) runWorker(read func()) {
-	for ; read != nil; read = p.takeRead() {
-		read()
-		p.afterRead()
+func (p *diskReadPool) runWorker(read diskRead) {
+	for ; read.run != nil; read = p.takeRead() {
+		read.run()
+		p.afterRead(clock.Now() - read.startedAt)
 	}
 }
 
-// takeRead returns nil if the worker must end.
-func (p *diskReadPool) takeRead() (read func()) {
+// takeRead returns the zero value if the worker must end.
+func (p *diskReadPool) takeRead() (read diskRead) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.queue) == 0 {
 		p.workerCount--
-		return nil
+		return diskRead{}
 	}
-	read, p.queue[0] = p.queue[0], nil
+	read, p.queue[0] = p.queue[0], diskRead{}
 	p.queue = p.queue[1:]
 	return read
 }

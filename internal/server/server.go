@@ -148,7 +148,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		Spool:            spool.New(configuration.DataDirectory, spoolFileCount, func() int64 { return s.replica.Load().GetSpareBytes() }),
 		IsStoreBudgetLow: func() bool { return s.replica.Load().IsStoreBudgetLow() },
 	})
-	s.diskReads.afterRead = s.listener.FlushReplies
+	s.diskReads.afterRead = s.listener.FinishDiskRead
 	defer s.diskReads.workers.Wait()
 	if s.options.OwnsProcess {
 		s.processors = &processorLimit{setExtraCount: setExtraProcessorCount}

@@ -51,7 +51,7 @@ var tunings = [resourceCount]tuning{
 		proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
 	},
 	ResourceDiskReads: {
-		startDelay: 80 * time.Millisecond, targetDelay: 40 * time.Millisecond, maxDelay: 600 * time.Millisecond,
+		startDelay: 40 * time.Millisecond, targetDelay: 20 * time.Millisecond, maxDelay: 600 * time.Millisecond,
 		proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
 	},
 	ResourceDiskWrites: {

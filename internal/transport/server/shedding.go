@@ -35,6 +35,12 @@ func (p *pipeline) checkPriority(c call, request *wire.Request) (cutoff wire.Pri
 	return cutoff, isShedWrite || (!c.principal.UsesDatagrams && request.Priority.IsShedAt(cutoff))
 }
 
+// FinishDiskRead follows a lookup that has waited for the disk for delay, and sends its reply.
+func (l *Listener) FinishDiskRead(delay time.Duration) {
+	l.Shedder.RecordDelay(admission.ResourceDiskReads, delay, 1)
+	l.FlushReplies()
+}
+
 // BeginBatch implements udp.BatchHandler.
 func (b *datagramBatch) BeginBatch(socketDelay time.Duration, datagramCount int) {
 	s := b.server

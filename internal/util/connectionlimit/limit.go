@@ -14,16 +14,20 @@ const MaxAuxiliaryCount = 128
 // maxEvictedHeaderBytes is how much evicted connections may still hold before others stop reading headers.
 const maxEvictedHeaderBytes = 8 << 20
 
-// Limit makes room for a new connection by closing the one that has been in its state
-// the longest. If it refused the new one instead, stalled callers could lock all others out.
+// Limit makes room for a new connection by closing the one that has been idle the longest or, if none is
+// between two requests, the one that has been in its state the longest. If it refused the new one instead, stalled
+// callers could lock all others out.
 type Limit struct {
 	MaxCount int
 	MaxBytes int // for the total of ChargeBytes
 
 	mutex      sync.Mutex
 	order      list.List // of *entry, by the time of the last change of state
+	idleOrder  list.List // of the elements of order that are between two requests
 	elements   map[net.Conn]*list.Element
 	totalBytes int
+
+	idleEvictionCount, busyEvictionCount uint64
 
 	// A connection that is evicted while it reads headers holds them until its next change of state.
 	evictedHeaderBytes map[net.Conn]int
@@ -32,9 +36,10 @@ type Limit struct {
 }
 
 type entry struct {
-	connection net.Conn
-	byteCount  int
-	isActive   bool
+	connection  net.Conn
+	byteCount   int
+	isActive    bool
+	idleElement *list.Element // in idleOrder, or nil
 }
 
 // RecordState is an http.Server's ConnState.
@@ -58,10 +63,25 @@ func (l *Limit) RecordState(connection net.Conn, state http.ConnState) {
 		l.elements, l.evictedHeaderBytes = map[net.Conn]*list.Element{}, map[net.Conn]int{}
 		l.evictionChanged.L = &l.mutex
 	}
-	l.elements[connection] = l.order.PushBack(&entry{connection: connection, isActive: state == http.StateActive})
-	if l.order.Len() > l.MaxCount {
+	added := &entry{connection: connection, isActive: state == http.StateActive}
+	l.elements[connection] = l.order.PushBack(added)
+	if state == http.StateIdle {
+		added.idleElement = l.idleOrder.PushBack(l.elements[connection])
+	}
+	switch {
+	case l.order.Len() <= l.MaxCount:
+	case l.idleOrder.Len() > 0:
+		l.evictConnection(l.idleOrder.Front().Value.(*list.Element))
+	default:
 		l.evictConnection(l.order.Front())
 	}
+}
+
+// CountEvictions returns how many connections the Limit has closed between two requests, and how many in another state.
+func (l *Limit) CountEvictions() (idleCount, busyCount uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.idleEvictionCount, l.busyEvictionCount
 }
 
 // ChargeBytes records that connection holds byteCount more until its next change of state.
@@ -116,7 +136,13 @@ func (l *Limit) findOldestLargeHolder() *list.Element {
 }
 
 func (l *Limit) evictConnection(element *list.Element) {
-	if evicted := element.Value.(*entry); !evicted.isActive {
+	evicted := element.Value.(*entry)
+	if evicted.idleElement != nil {
+		l.idleEvictionCount++
+	} else {
+		l.busyEvictionCount++
+	}
+	if !evicted.isActive {
 		l.evictedHeaderBytes[evicted.connection] = evicted.byteCount
 		l.totalEvictedBytes += evicted.byteCount
 		l.evictionChanged.Broadcast() // It may be waiting in ChargeHeaderBytes.
@@ -127,6 +153,9 @@ func (l *Limit) evictConnection(element *list.Element) {
 func (l *Limit) remove(element *list.Element) net.Conn {
 	removed := l.order.Remove(element).(*entry)
 	delete(l.elements, removed.connection)
+	if removed.idleElement != nil {
+		l.idleOrder.Remove(removed.idleElement)
+	}
 	l.totalBytes -= removed.byteCount
 	return removed.connection
 }
