@@ -103,14 +103,19 @@ func (s *fleetScript) finishCalls() {
 
 // fleetFigures summarizes a phase. Times are in seconds.
 type fleetFigures struct {
-	successesPerSecond, failedShare, editShare float64
-	readP99, failureP99                        float64 // of the successful reads, and of the failed calls
-	packetsPerCall, dialsPerCall               float64
+	successesPerSecond, failedShare float64
+	editRatio                       float64 // the edits' share of the successful calls, over their share of all
+	readP99, failureP99             float64 // of the successful reads, and of the failed calls
+	packetsPerCall, dialsPerCall    float64
 }
 
 func (p fleetPhase) summarize() fleetFigures {
 	var reads, failures []time.Duration
+	editCount := 0
 	for _, call := range p.calls {
+		if call.isEdit {
+			editCount++
+		}
 		if call.isFailed {
 			failures = append(failures, call.duration)
 		} else if !call.isEdit {
@@ -121,7 +126,7 @@ func (p fleetPhase) summarize() fleetFigures {
 	return fleetFigures{
 		successesPerSecond: successCount / p.duration.Seconds(),
 		failedShare:        float64(len(failures)) / callCount,
-		editShare:          1 - float64(len(reads))/max(successCount, 1),
+		editRatio:          (1 - float64(len(reads))/max(successCount, 1)) * callCount / float64(editCount),
 		readP99:            findP99Seconds(reads),
 		failureP99:         findP99Seconds(failures),
 		packetsPerCall:     float64(p.packetCount) / callCount,
