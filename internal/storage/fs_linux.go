@@ -4,6 +4,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,7 +52,7 @@ func newOSFile(file *os.File) File {
 
 // cachedRead is one call of preadv2. Pooling it avoids the allocation of a closure.
 type cachedRead struct {
-	buffers   [1][]byte
+	vector    unix.Iovec
 	offset    int64
 	readCount int
 	execute   func(descriptor uintptr)
@@ -61,7 +62,11 @@ var cachedReadPool = sync.Pool{New: func() any {
 	r := new(cachedRead)
 	r.execute = func(descriptor uintptr) {
 		// Every error means a miss, also that of a file system without RWF_NOWAIT. ReadAt then finds the real ones.
-		r.readCount, _ = unix.Preadv2(int(descriptor), r.buffers[:], r.offset, unix.RWF_NOWAIT)
+		// The call is raw because it cannot block, and an ordinary one would wake the runtime's monitor thread.
+		// The kernel ignores the upper half of the offset on a 64-bit machine.
+		count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&r.vector)), 1,
+			uintptr(r.offset), uintptr(r.offset>>32), unix.RWF_NOWAIT)
+		r.readCount = int(count)
 	}
 	return r
 }}
@@ -69,10 +74,13 @@ var cachedReadPool = sync.Pool{New: func() any {
 // ReadCachedAt implements CachedReader.
 func (f cachedFile) ReadCachedAt(buffer []byte, offset int64) (isComplete bool) {
 	r := cachedReadPool.Get().(*cachedRead)
-	r.buffers[0], r.offset, r.readCount = buffer, offset, 0
+	r.vector.Base = unsafe.SliceData(buffer)
+	r.vector.SetLen(len(buffer))
+	r.offset = offset
+	r.readCount = -1
 	_ = f.connection.Control(r.execute) // It fails only for a closed file, and then reads nothing.
 	isComplete = r.readCount == len(buffer)
-	r.buffers[0] = nil
+	r.vector.Base = nil
 	cachedReadPool.Put(r)
 	return isComplete
 }
