@@ -31,6 +31,8 @@ type maintenancePlan struct {
 func (l *Log) planMaintenance() (plan maintenancePlan) {
 	l.appendMutex.Lock()
 	freeBytes, freeWriteBytes := l.getFreeBytes(PriorityMaintenance), l.getFreeBytes(PriorityWrite)
+	// The compacted segments count as deleted here. Each compaction would otherwise add to the pressure, and cause the next.
+	pressure := l.getPressureAt(min(freeWriteBytes, l.getBytesBelowSizeLimit()+l.space.drainedBytes))
 	l.appendMutex.Unlock()
 	if l.isExhausted(freeBytes) {
 		return l.planDeletions(freeBytes)
@@ -69,7 +71,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 			purged = s
 		}
 	}
-	minBytes, pressure := int64(l.getMinSegmentBytes()), l.GetPressure()
+	minBytes := int64(l.getMinSegmentBytes())
 	if pressure > PressureNone || lowestLiveShare < maxLiveShares[PressureNone] && totalBytes > 2*liveBytes+minBytes {
 		plan.victim = cmp.Or(plan.victim, emptiest)
 	}

@@ -176,8 +176,12 @@ func (l *Log) CheckSpace(valueBytes int, priority Priority) error {
 func (l *Log) GetPressure() Pressure {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	remainingBytes := l.space.sizeLimitEnd - l.space.appendedBytes - l.space.retainedAllowance/2
-	return l.getPressureAt(min(l.getFreeBytes(PriorityWrite), remainingBytes))
+	return l.getPressureAt(min(l.getFreeBytes(PriorityWrite), l.getBytesBelowSizeLimit()))
+}
+
+// getBytesBelowSizeLimit requires appendMutex.
+func (l *Log) getBytesBelowSizeLimit() int64 {
+	return l.space.sizeLimitEnd - l.space.appendedBytes - l.space.retainedAllowance/2
 }
 
 func (l *Log) getPressureAt(remainingBytes int64) Pressure {

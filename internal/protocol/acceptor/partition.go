@@ -3,10 +3,10 @@
 package acceptor
 
 import (
-	"maps"
 	"sync/atomic"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/inlinemap"
 )
 
 // Totals sums up all partitions of one server. It is safe for concurrent use.
@@ -36,7 +36,7 @@ type Partition struct {
 	totals *Totals
 	report wire.TermReport
 	// promises omits each record whose promise equals the floor or the ballot of its committed version.
-	promises map[wire.RecordID]wire.RecordBallot
+	promises inlinemap.Map[wire.RecordID, wire.RecordBallot]
 }
 
 // NewPartition returns a partition in the state TermLost.
@@ -67,10 +67,12 @@ func (p *Partition) KeepTerm() {
 func (p *Partition) SetFloor(term uint64) {
 	floor := max(p.report.Floor, term, wire.FirstTerm)
 	p.setReport(wire.TermReport{State: wire.TermFloored, Term: max(p.report.Term, floor), Floor: floor})
-	previousCount := len(p.promises)
-	maps.DeleteFunc(p.promises, func(_ wire.RecordID, promise wire.RecordBallot) bool {
-		return !p.getFloorBallot().Less(promise)
-	})
+	previousCount := p.promises.Len()
+	for record, promise := range p.promises.All {
+		if !p.getFloorBallot().Less(promise) {
+			p.promises.Delete(record)
+		}
+	}
 	p.accountForPromises(previousCount)
 }
 
@@ -82,8 +84,8 @@ func (p *Partition) LoseTerm() { p.forgetPromises(wire.TermLost) }
 
 func (p *Partition) forgetPromises(state wire.TermState) {
 	p.setReport(wire.TermReport{State: state, Term: p.report.Term})
-	previousCount := len(p.promises)
-	p.promises = nil
+	previousCount := p.promises.Len()
+	p.promises = inlinemap.Map[wire.RecordID, wire.RecordBallot]{}
 	p.accountForPromises(previousCount)
 }
 
@@ -100,10 +102,7 @@ func (p *Partition) getFloorBallot() wire.RecordBallot {
 
 // accountForPromises follows a change to p.promises, which had previousCount elements.
 func (p *Partition) accountForPromises(previousCount int) {
-	if len(p.promises) != previousCount {
-		p.totals.promiseCount.Add(int64(len(p.promises) - previousCount))
-	}
-	if len(p.promises) == 0 {
-		p.promises = nil // A Go map never shrinks.
+	if p.promises.Len() != previousCount {
+		p.totals.promiseCount.Add(int64(p.promises.Len() - previousCount))
 	}
 }

@@ -16,7 +16,7 @@ type Record struct {
 // It never falls while the partition has a floor.
 func (p *Partition) GetPromise(record Record) wire.RecordBallot {
 	implied := wire.SelectHigherBallot(p.getFloorBallot(), record.CommittedBallot)
-	return wire.SelectHigherBallot(implied, p.promises[record.ID])
+	return wire.SelectHigherBallot(implied, p.promises.Get(record.ID))
 }
 
 // GetPromiseInTerm is GetPromise, raised to the partition's term. Every new promise is at least as high.
@@ -52,7 +52,7 @@ func (p *Partition) promiseNonce(record Record, minimum wire.RecordBallot) (wire
 		promise = wire.RecordBallot{Term: promise.Term, Round: promise.Round + 1, Nonce: minimum.Nonce}
 	}
 	promise = wire.SelectHigherBallot(promise, minimum)
-	_, takesMemory := p.promises[record.ID]
+	_, takesMemory := p.promises.Find(record.ID)
 	needsMemory := !takesMemory && p.GetPromise(record).Less(promise)
 	if needsMemory && p.totals.PromiseCount() >= p.totals.MaxPromiseCount {
 		return wire.RecordBallot{}, wire.StatusOverloaded
@@ -70,9 +70,9 @@ func (p *Partition) RecordAdmission(record Record, ballot wire.RecordBallot, hig
 
 // RecordCommit frees the memory of the record's promise, if its newly committed ballot has reached that.
 func (p *Partition) RecordCommit(record Record) {
-	if promise, takesMemory := p.promises[record.ID]; takesMemory && !record.CommittedBallot.Less(promise) {
-		previousCount := len(p.promises)
-		delete(p.promises, record.ID)
+	if promise, takesMemory := p.promises.Find(record.ID); takesMemory && !record.CommittedBallot.Less(promise) {
+		previousCount := p.promises.Len()
+		p.promises.Delete(record.ID)
 		p.accountForPromises(previousCount)
 	}
 }
@@ -81,10 +81,7 @@ func (p *Partition) raisePromise(record Record, ballot wire.RecordBallot) {
 	if !p.GetPromise(record).Less(ballot) {
 		return
 	}
-	if p.promises == nil {
-		p.promises = map[wire.RecordID]wire.RecordBallot{}
-	}
-	previousCount := len(p.promises)
-	p.promises[record.ID] = ballot
+	previousCount := p.promises.Len()
+	p.promises.Set(record.ID, ballot)
 	p.accountForPromises(previousCount)
 }

@@ -27,7 +27,7 @@ func (r *Replica) findProbableBase(record wire.RecordID, version wire.Version) s
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	base := p.committed.getVersion(record)
-	for _, pending := range p.pending[record] {
+	for _, pending := range p.pending.Get(record) {
 		if !version.Less(pending.version) && pending.holding != acceptor.HoldingUnsynced {
 			base = pending.storedVersion
 		}

@@ -7,7 +7,7 @@ import "pickett.example/maskstore/internal/protocol/wire"
 // holdsErasure includes an erasure that awaits fsync. The caller holds p.mutex.
 func (p *partition) holdsErasure(record wire.RecordID) bool {
 	committed := p.committed.getVersion(record)
-	return getHighestVersion(&committed.version, p.pending[record]).IsErasure()
+	return getHighestVersion(&committed.version, p.pending.Get(record)).IsErasure()
 }
 
 // isForgedErasure reports whether request uploads an erasure that the administrator has not signed.

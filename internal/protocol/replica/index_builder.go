@@ -234,7 +234,7 @@ func (p *partition) buildSummary() (lacksValue bool) {
 		p.addToSummary(record, committed, true)
 		lacksValue = lacksValue || !committed.version.IsZero() && committed.location.IsZero()
 	}
-	for record, versions := range p.pending {
+	for record, versions := range p.pending.All {
 		for _, pending := range versions {
 			p.addToSummary(record, pending.storedVersion, false)
 		}

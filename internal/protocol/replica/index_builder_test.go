@@ -41,7 +41,7 @@ func TestIndexBuilderEqualsAReplayInLogOrder(t *testing.T) {
 		builder := actual.startIndexBuilder()
 		for _, entry := range entries {
 			p := expected.getPartition(entry.Record)
-			p.setPending(entry.Record, expected.replayEntry(&entry, p.pending[entry.Record]))
+			p.setPending(entry.Record, expected.replayEntry(&entry, p.pending.Get(entry.Record)))
 			builder.addEntry(&entry)
 		}
 		builder.finish()
@@ -50,7 +50,7 @@ func TestIndexBuilderEqualsAReplayInLogOrder(t *testing.T) {
 			requireEqual(t, "lack of a value", builder.lacksValue[index], e.buildSummary())
 			requireEqual(t, "summary", a.getSummary(), e.getSummary())
 			requireEqual(t, "committed versions", maps.Collect(a.committed.all), maps.Collect(e.committed.all))
-			requireEqual(t, "pending versions", a.pending, e.pending)
+			requireEqual(t, "pending versions", maps.Collect(a.pending.All), maps.Collect(e.pending.All))
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (p *partition) omitIrrelevantInspections(record wire.RecordID, reply *wire.
 	if len(versions) == 0 {
 		return // The partition's number tells a reader whether its write-back would count.
 	}
-	pending := p.pending[record]
+	pending := p.pending.Get(record)
 	var missedByNumber uint64
 	for _, version := range versions {
 		index, isPending := findPending(pending, version)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
 
@@ -97,8 +98,10 @@ func (r *Replica) compactStep(now time.Duration) (err error) {
 		return r.recordFailure(err)
 	}
 	var moves []move
-	for cost := 0; cost < maxCompactionStepBytes && len(m.compactionQueue) > 0; m.compactionQueue = m.compactionQueue[1:] {
-		if entry := m.compactionQueue[0]; entry.Kind == storage.KindRemoval {
+	index := 0
+	for cost := 0; cost < maxCompactionStepBytes && index < len(m.compactionQueue); index++ {
+		prefetchAhead(r, m.compactionQueue, index, func(entry *storage.Entry) wire.RecordID { return entry.Record })
+		if entry := m.compactionQueue[index]; entry.Kind == storage.KindRemoval {
 			r.copyRemoval(entry)
 			cost += entryCostBytes
 		} else if copied, ok := r.copyValue(entry); ok {
@@ -106,7 +109,7 @@ func (r *Replica) compactStep(now time.Duration) (err error) {
 			cost += entryCostBytes + int(copied.location.ValueBytes)
 		}
 	}
-	if len(m.compactionQueue) == 0 {
+	if m.compactionQueue = m.compactionQueue[index:]; len(m.compactionQueue) == 0 {
 		m.compactionQueue = nil
 	}
 	if len(moves) == 0 {
@@ -115,7 +118,8 @@ func (r *Replica) compactStep(now time.Duration) (err error) {
 	if err := r.Sync(now); err != nil {
 		return err
 	}
-	for _, copied := range moves {
+	for index, copied := range moves {
+		prefetchAhead(r, moves, index, func(copied *move) wire.RecordID { return copied.record })
 		r.completeMove(copied)
 	}
 	return nil

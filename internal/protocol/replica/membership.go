@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/replica/lifecycle"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/inlinemap"
 )
 
 // membership is the server's cluster map, and its groups in that map. It changes only while
@@ -189,7 +190,7 @@ func (r *Replica) hasCompleteRecords() bool {
 // detachRecords empties p and returns a partition that has its records.
 func (p *partition) detachRecords() *partition {
 	detached := &partition{committed: p.committed, pending: p.pending}
-	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
+	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, inlinemap.Map[wire.RecordID, []pendingVersion]{}, xxh3.Uint128{}, 0
 	p.firstSketch = nil
 	p.applyEvent(lifecycle.Emptied)
 	return detached

@@ -215,7 +215,7 @@ func (r *Replica) lacksWrite(write wire.MissedWrite) bool {
 	p := r.getPartition(write.Record)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isHeld := slices.ContainsFunc(p.pending[write.Record], func(pending pendingVersion) bool {
+	isHeld := slices.ContainsFunc(p.pending.Get(write.Record), func(pending pendingVersion) bool {
 		return pending.isDurable() && !write.IsAbove(pending.version)
 	})
 	return p.lifecycle.IsMember() && !isHeld && write.IsAbove(p.committed.getVersion(write.Record).version)

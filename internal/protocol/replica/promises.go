@@ -43,7 +43,7 @@ func (r *Replica) makePromise(
 	if p.holdsErasure(request.Record) { // The page shows the erasure, and nothing is promised.
 		reply.HasPage = request.Kind == wire.KindQuery
 		committed := p.committed.getVersion(request.Record)
-		return fillPage(reply, request, committed, p.pending[request.Record], viewOfWriter), wire.StatusOK
+		return fillPage(reply, request, committed, p.pending.Get(request.Record), viewOfWriter), wire.StatusOK
 	}
 	if !p.acceptor.HasFloor() {
 		return selected, wire.StatusNoFloor
@@ -59,7 +59,7 @@ func (r *Replica) makePromise(
 	if !p.applyReservation(now, role, request, &committed.version) {
 		return selected, wire.StatusRecovering
 	}
-	pending := p.pending[request.Record]
+	pending := p.pending.Get(request.Record)
 	record := acceptor.Record{ID: request.Record, CommittedBallot: committed.version.RecordBallot}
 	highestCounter, hasTable := surveyVersions(&committed.version, pending)
 	isShared := request.Kind == wire.KindQuery && !hasTable && decision == turnGranted

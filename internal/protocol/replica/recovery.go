@@ -100,7 +100,7 @@ func (p *partition) listRecords(v view, isSelected func(wire.RecordID) bool, lim
 		if versionCount += len(entry.Pending); len(entries) == limit || versionCount > wire.MaxListPendingCount {
 			return entries, true
 		}
-		entry.Marked = v.selectMarkedVersions(p.pending[record], entry.Pending)
+		entry.Marked = v.selectMarkedVersions(p.pending.Get(record), entry.Pending)
 		entries = append(entries, entry)
 	}
 	return entries, false

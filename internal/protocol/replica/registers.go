@@ -40,7 +40,7 @@ func (r *Replica) deleteRegistersOf(p *partition) (unused []storage.Location) {
 		}
 	}
 	p.committed = kept
-	for record, pending := range p.pending {
+	for record, pending := range p.pending.All {
 		p.setPending(record, slices.DeleteFunc(pending, func(v pendingVersion) bool { return r.isDeletedRegister(&v.version) }))
 	}
 	return unused

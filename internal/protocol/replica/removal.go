@@ -39,7 +39,7 @@ func (r *Replica) handleRemovalStep(now time.Duration, request *wire.Request, re
 // A version keeps an earlier mark, so that agents do not cancel each other's removals.
 func (r *Replica) markVersions(now time.Duration, p *partition, request *wire.Request) (markNumber uint64) {
 	r.markCount++
-	pending := p.pending[request.Record]
+	pending := p.pending.Get(request.Record)
 	for _, version := range request.Versions {
 		if version.IsErasure() {
 			continue // It is never abandoned.
@@ -64,7 +64,7 @@ func (r *Replica) mayBeInTransit(now time.Duration, pending *pendingVersion) boo
 // Like a Commit, the removal reaches the disk with the next fsync. If it is lost, an agent repeats it.
 func (r *Replica) removeMarkedVersions(p *partition, request *wire.Request) wire.Status {
 	for _, version := range slices.Backward(request.Versions) {
-		pending := p.pending[request.Record]
+		pending := p.pending.Get(request.Record)
 		index, found := findPending(pending, version)
 		if !found || pending[index].markNumber == 0 || pending[index].markNumber > request.Control.MarkNumber {
 			continue

@@ -67,7 +67,7 @@ func (p *partition) buildSketch(cellCount int) *wire.Sketch {
 			sketch.AddVersion(built, record.GetShortID(), hashVersion(record, &committed.version, true).Lo)
 		}
 	}
-	for record := range p.pending {
+	for record := range p.pending.All {
 		for _, version := range p.appendPendingVersions(nil, record) {
 			sketch.AddVersion(built, record.GetShortID(), hashVersion(record, &version, false).Lo)
 		}

@@ -72,7 +72,7 @@ func (r *Replica) inspectQueuedRecord(role pki.Role, request *wire.Request) (sta
 		return state, wire.StatusNoFloor
 	}
 	state.Committed = p.committed.getVersion(request.Record).version
-	pending := p.pending[request.Record]
+	pending := p.pending.Get(request.Record)
 	state.Highest = getHighestVersion(&state.Committed, pending)
 	_, state.HasTable = surveyVersions(&state.Committed, pending)
 	return state, wire.StatusOK
