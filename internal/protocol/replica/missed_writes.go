@@ -27,6 +27,8 @@ const (
 	minMissedWriteAge = 250 * time.Millisecond
 	// missedWritesSaveInterval bounds the fsyncs of a server that misses every Store.
 	missedWritesSaveInterval = time.Second
+	// recentPromiseCount covers the writes in flight at 20,000 a second.
+	recentPromiseCount = 512
 	// keptMissedWriteCount traces remain after each check, which leaves space for those until the next.
 	keptMissedWriteCount = wire.MaxMissedWriteCount * 3 / 4
 )
@@ -56,6 +58,9 @@ type missedWriteTable struct {
 	mutex        sync.Mutex // taken after a partition's
 	writes       map[missedWriteKey]missedWrite
 	lastSequence uint64
+	// recent has the traces of promises since the last listing, one for each hash of a record. Nearly every promise
+	// is followed by its Store within that time, which then ends the trace while the record is still in the cache.
+	recent [recentPromiseCount]missedWrite
 
 	// Replica.maintenanceMutex guards the remaining fields.
 	saved       []storedMissedWrite
@@ -67,11 +72,33 @@ type missedWriteTable struct {
 func (t *missedWriteTable) addWrite(now time.Duration, write wire.MissedWrite, ticketID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	key := missedWriteKey{write.Record, ticketID}
-	known, isKnown := t.writes[key]
-	if (isKnown && known.Compare(write) < 0) || (!isKnown && len(t.writes) < wire.MaxMissedWriteCount) {
-		t.lastSequence++
-		t.writes[key] = missedWrite{write, ticketID, t.lastSequence, now}
+	t.lastSequence++
+	added := missedWrite{write, ticketID, t.lastSequence, now}
+	if slot := t.getRecentSlot(write.Record); ticketID != 0 && slot.ticketID == 0 {
+		*slot = added
+	} else {
+		t.insertWrite(added)
+	}
+}
+
+func (t *missedWriteTable) getRecentSlot(record wire.RecordID) *missedWrite {
+	return &t.recent[binary.LittleEndian.Uint32(record[len(record)-4:])%recentPromiseCount]
+}
+
+// insertWrite requires t.mutex.
+func (t *missedWriteTable) insertWrite(write missedWrite) {
+	known, isKnown := t.writes[write.getKey()]
+	if (isKnown && known.Compare(write.MissedWrite) < 0) || (!isKnown && len(t.writes) < wire.MaxMissedWriteCount) {
+		t.writes[write.getKey()] = write
+	}
+}
+
+// recordDurableVersion ends a recent trace that version covers. The next check would find that too.
+func (t *missedWriteTable) recordDurableVersion(record wire.RecordID, version *wire.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slot := t.getRecentSlot(record); slot.ticketID != 0 && slot.Record == record && !slot.IsAbove(*version) {
+		*slot = missedWrite{}
 	}
 }
 
@@ -99,7 +126,11 @@ func (t *missedWriteTable) removePromise(record wire.RecordID, ticketID uint64) 
 	if ticketID != 0 {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		delete(t.writes, missedWriteKey{record, ticketID})
+		key := missedWriteKey{record, ticketID}
+		if slot := t.getRecentSlot(record); slot.getKey() == key {
+			*slot = missedWrite{}
+		}
+		delete(t.writes, key)
 	}
 }
 
@@ -115,6 +146,12 @@ func (t *missedWriteTable) removeWrite(write missedWrite) {
 // listWrites returns the oldest first.
 func (t *missedWriteTable) listWrites() []missedWrite {
 	t.mutex.Lock()
+	for index := range t.recent {
+		if slot := &t.recent[index]; slot.ticketID != 0 {
+			t.insertWrite(*slot)
+			*slot = missedWrite{}
+		}
+	}
 	writes := slices.Collect(maps.Values(t.writes))
 	t.mutex.Unlock()
 	slices.SortFunc(writes, func(a, b missedWrite) int { return cmp.Compare(a.sequence, b.sequence) })

@@ -46,7 +46,8 @@ type retainedVersion struct {
 	key retentionKey
 	retainedValue
 	expiresAt time.Duration
-	next      *retainedVersion // with the same hash
+	isDropped bool
+	previous  uint64 // the sequence number of the preceding version in its bucket
 }
 
 // retentionBlockSize is the number of versions that are allocated together.
@@ -60,11 +61,14 @@ type retention struct {
 	maxBytes int
 
 	mutex sync.Mutex
-	// A map would allocate each key separately, because a retentionKey exceeds 128 bytes.
-	versionsByHash map[uint64]*retainedVersion
-	blocks         [][]retainedVersion // in order of arrival; none is empty
-	usedBytes      int
-	diskBytes      int64 // the cost of the locations
+	// buckets is a hash table of chains, each from its newest version's sequence number on. A chain ends at a number
+	// below firstSequence, so expiry touches no bucket.
+	buckets []uint64
+	blocks  [][]retainedVersion // in order of arrival; none is empty
+	// firstSequence is that of blocks[0][0]. Every block began at a positive multiple of retentionBlockSize.
+	firstSequence, nextSequence uint64
+	usedBytes                   int
+	diskBytes                   int64 // the cost of the locations
 }
 
 type retainedValue struct {
@@ -80,17 +84,22 @@ func (t *retention) addVersion(now time.Duration, record wire.RecordID, held hel
 	key := retentionKey{record, held.version}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.versionsByHash == nil {
-		t.versionsByHash = map[uint64]*retainedVersion{}
+	t.dropVersion(t.findEntry(&key))
+	if len(t.blocks) == 0 {
+		t.firstSequence = retentionBlockSize
+		t.nextSequence = retentionBlockSize
 	}
-	t.dropVersion(&key)
-	if len(t.blocks) == 0 || len(t.blocks[len(t.blocks)-1]) == cap(t.blocks[len(t.blocks)-1]) {
+	if t.nextSequence%retentionBlockSize == 0 {
 		t.blocks = append(t.blocks, make([]retainedVersion, 0, retentionBlockSize))
 	}
-	block, hash := &t.blocks[len(t.blocks)-1], key.getHash()
+	if 2*(t.nextSequence-t.firstSequence) >= uint64(len(t.buckets)) {
+		t.growBuckets()
+	}
+	block, bucket := &t.blocks[len(t.blocks)-1], t.getBucket(&key)
 	retained := retainedValue{held.location, held.payload, held.holding, held.inspectionCount}
-	*block = append(*block, retainedVersion{key, retained, now + t.duration, t.versionsByHash[hash]})
-	t.versionsByHash[hash] = &(*block)[len(*block)-1]
+	*block = append(*block, retainedVersion{key: key, retainedValue: retained, expiresAt: now + t.duration, previous: *bucket})
+	*bucket = t.nextSequence
+	t.nextSequence++
 	t.usedBytes += retainedOverheadBytes + retained.getMemoryBytes()
 	t.diskBytes += held.location.GetCost()
 	for t.usedBytes > t.maxBytes {
@@ -102,7 +111,7 @@ func (t *retention) addVersion(now time.Duration, record wire.RecordID, held hel
 func (t *retention) findVersion(record wire.RecordID, version wire.Version) heldVersion {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	retained, _ := t.findEntry(&retentionKey{record, version})
+	retained := t.findEntry(&retentionKey{record, version})
 	if retained == nil {
 		return heldVersion{}
 	}
@@ -114,7 +123,7 @@ func (t *retention) markCommitted(record wire.RecordID, version wire.Version) {
 	key := retentionKey{record, version}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if retained, _ := t.findEntry(&key); retained != nil {
+	if retained := t.findEntry(&key); retained != nil {
 		retained.holding = acceptor.HoldingCommitted
 	}
 }
@@ -124,8 +133,8 @@ func (t *retention) removeVersion(record wire.RecordID, stored storedVersion) {
 	key := retentionKey{record, stored.version}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if retained, _ := t.findEntry(&key); retained != nil && retained.location == stored.location {
-		t.dropVersion(&key)
+	if retained := t.findEntry(&key); retained != nil && retained.location == stored.location {
+		t.dropVersion(retained)
 	}
 }
 
@@ -142,43 +151,69 @@ func (t *retention) expireVersions(now time.Duration) {
 }
 
 func (t *retention) dropOldest() {
-	t.dropVersion(&t.blocks[0][0].key)
+	t.dropVersion(&t.blocks[0][0])
+	t.firstSequence++
 	t.usedBytes -= retainedOverheadBytes
 	if t.blocks[0] = t.blocks[0][1:]; len(t.blocks[0]) == 0 {
 		t.blocks[0] = nil
 		t.blocks = t.blocks[1:]
 	}
 	if len(t.blocks) == 0 {
-		t.versionsByHash, t.blocks = nil, nil // frees the memory of a burst
+		t.buckets, t.blocks = nil, nil // frees the memory of a burst
 	}
 }
 
-// findEntry returns nil if key is not retained. previous precedes the result in its hash's chain, or is nil.
-func (t *retention) findEntry(key *retentionKey) (retained, previous *retainedVersion) {
-	retained = t.versionsByHash[key.getHash()]
-	for retained != nil && retained.key != *key {
-		retained, previous = retained.next, retained
-	}
-	return retained, previous
+func (t *retention) getBucket(key *retentionKey) *uint64 {
+	index, _ := bits.Mul64(key.getHash()*0x9e3779b97f4a7c15, uint64(len(t.buckets)))
+	return &t.buckets[index]
 }
 
-func (t *retention) dropVersion(key *retentionKey) {
-	retained, previous := t.findEntry(key)
-	switch {
-	case retained == nil:
+func (t *retention) growBuckets() {
+	t.buckets = make([]uint64, max(2*len(t.buckets), 2*retentionBlockSize))
+	for sequence := t.firstSequence; sequence < t.nextSequence; sequence++ {
+		retained := t.getEntry(sequence)
+		bucket := t.getBucket(&retained.key)
+		retained.previous = *bucket
+		*bucket = sequence
+	}
+}
+
+// getEntry requires that sequence has not expired.
+func (t *retention) getEntry(sequence uint64) *retainedVersion {
+	if blockIndex := sequence/retentionBlockSize - t.firstSequence/retentionBlockSize; blockIndex > 0 {
+		return &t.blocks[blockIndex][sequence%retentionBlockSize]
+	}
+	return &t.blocks[0][sequence-t.firstSequence]
+}
+
+// findEntry returns nil if key is not retained.
+func (t *retention) findEntry(key *retentionKey) *retainedVersion {
+	if len(t.blocks) == 0 {
+		return nil
+	}
+	for sequence := *t.getBucket(key); sequence >= t.firstSequence; {
+		retained := t.getEntry(sequence)
+		if retained.key == *key {
+			if retained.isDropped { // Adding it has dropped every earlier entry of key.
+				return nil
+			}
+			return retained
+		}
+		sequence = retained.previous
+	}
+	return nil
+}
+
+// dropVersion ignores nil.
+func (t *retention) dropVersion(retained *retainedVersion) {
+	if retained == nil || retained.isDropped {
 		return
-	case previous != nil:
-		previous.next = retained.next
-	case retained.next != nil:
-		t.versionsByHash[key.getHash()] = retained.next
-	default:
-		delete(t.versionsByHash, key.getHash())
 	}
 	t.usedBytes -= retained.getMemoryBytes()
 	t.diskBytes -= retained.location.GetCost()
 	t.log.Release(retained.location)
 	retained.retainedValue = retainedValue{}
-	retained.next = nil
+	retained.isDropped = true
 }
 
 func (t *retention) getDiskBytes() int64 {
