@@ -19,7 +19,7 @@ func init() {
 		},
 		{
 			Name: "store-keeps-the-mark", File: "internal/protocol/replica/store.go",
-			Old: "p.pending[record][index].markNumber = 0", New: "_ = index",
+			Old: "p.pending.Get(record)[index].markNumber = 0", New: "_ = index",
 			Test: "TestWriteThatAReaderCompletedSurvivesDelayedRemoves",
 		},
 		{
