@@ -48,7 +48,7 @@ func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version)
 	if err != nil {
 		return false, err
 	}
-	table, _ := requesttable.DecodeOrReplace(current.Table, current.Version.Position(), env.Now())
+	table, _ := requesttable.DecodeValidTable(current.Table, current.Version.Position(), current.Epoch)
 	// The table knows nothing of the writes from before the activation of ballots.
 	return s.coordinator.Map().BallotEpoch == 1 && table.LastConditional.Less(slot.Position()), nil
 }

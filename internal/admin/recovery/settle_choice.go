@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
@@ -83,7 +84,10 @@ func (s *settlement) storeChoice(dispute Dispute, version wire.Version) (wire.Ve
 
 // chooseWithNewTable makes choice stable, above every rejected version.
 func (s *settlement) chooseWithNewTable(choice remote.Copy, candidates []StoredCandidate) (remote.Copy, error) {
-	table := buildSettledTable(candidates, choice.Version, s.options.GetWallTime())
+	writer := requesttable.Writer{
+		Epoch: s.clusterMap.Epoch, NeedsFirstFormat: !s.clusterMap.RequiresRelease8(), Time: s.options.GetWallTime(),
+	}
+	table := buildSettledTable(candidates, choice.Version, writer)
 	choice.Table = table.Encode()
 	choice.Version.TableDigest = wire.ComputeTableDigest(choice.Table)
 	return s.chooseInNewBallot(s.record, choice, s.exceedsChosenETags)

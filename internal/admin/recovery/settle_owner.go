@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/protocol/auxiliary"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/scan"
@@ -27,7 +28,8 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 	}
 	var listedIDs []wire.RecordID
 	for id, c := range s.iterateRelatedCopies {
-		if _, isErased := s.findErasure(c); isErased || slices.Contains(s.options.KeyedIDs, id) {
+		needsNoKey := requesttable.MayBeChunkID(id)
+		if _, isErased := s.findErasure(c); isErased || needsNoKey || slices.Contains(s.options.KeyedIDs, id) {
 			return id, true
 		}
 		version := s.findHighestVouched(c)

@@ -103,7 +103,7 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record bulk.Record) (
 	if record.Key == keylessDeletionsKey { // storeKeylessDeletions has merged it.
 		return Difference{Key: record.Key, Reason: string(bulk.OutcomeIdentical)}, nil
 	}
-	record.Requests = requesttable.ConvertBackupRequests(record.Requests, s.hasOtherSecrets, s.source.Summary.StartedAt)
+	record.Requests = requesttable.ConvertBackupRequests(record.Requests, s.hasOtherSecrets)
 	if s.erasures.HasKey(record.Key) && !s.isUnadoptedDeletion(record) {
 		return s.skipErasedRecord(ctx, record)
 	}

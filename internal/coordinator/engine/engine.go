@@ -19,7 +19,6 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/util/clock"
@@ -63,7 +62,6 @@ type Engine struct {
 	planner   planner
 	retries   *rpc.Budget
 	downlink  rpc.Downlink
-	tables    requesttable.Cache
 	memory    unreservedMemory
 	// accusationRounds limits the calls of sendAccusations.
 	accusationRounds *rpc.Budget

@@ -106,7 +106,7 @@ func (e *execution) startFlatRound(group register.Group, awaitedCount int) {
 // recordRequest returns the tag under which the peer reports the outcome of a request of the first round.
 func (f *flatRound) recordRequest(member int, tag uint32, request *wire.Request) uint64 {
 	// Follow-ups are not counted, and the cached tables that a request names may be gone when the operation resumes.
-	if request.Window > 0 || len(request.KnownGroups) > 0 {
+	if request.Window > 0 {
 		f.phase = phaseOrdinary
 	}
 	f.requests = append(f.requests, flatRequest{requestShape: getShape(member, request), tag: tag, isReplayed: true})

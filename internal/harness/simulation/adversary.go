@@ -68,6 +68,8 @@ func (a *adversary) handleCall(c *call) {
 		reply.Superseded, reply.Map = a.random.IntN(2) == 0, c.host.store.Map().ID()
 	case selected == staySilent:
 		return
+	case kind == wire.KindSearchChunks:
+		reply.Chunks = a.inventChunkAnswer(request.Chunks)
 	case kind == wire.KindTicket:
 		reply.Ticket = a.inventTicketReply(request)
 	case kind == wire.KindReportTerms || kind == wire.KindAdvance || kind == wire.KindSetFloor || kind == wire.KindReinstate:

@@ -104,7 +104,7 @@ func (a *adversary) addBallotLies(c *call, selected strategy, reply *wire.Reply)
 		const yearMicros = 365 * 24 * 3600e6
 		reply.Clocks.MonotonicMicro = uint64(c.server.index+1)<<48 - 2*uint64(a.sim.now.Microseconds())
 		reply.Clocks.UnixMicro = uint64(startOfRun.UnixMicro() + yearMicros*int64(1-a.sim.seed%2*2))
-		reply.Clocks.Uptime = a.forgeUptime(c.server)
+		reply.HeldSerial = wire.WholeTableHeld - a.sim.seed/2%2
 	}
 	if selected != inventState {
 		return

@@ -173,7 +173,7 @@ func (s *simulation) addProposedVersion(r *record, options register.StoreOptions
 	if history := s.getBallotHistory(r, options.Epoch); history != nil {
 		history.highestBallot = wire.SelectHigherBallot(history.highestBallot, ballot)
 	}
-	if _, isReplaced := requesttable.DecodeOrReplace(options.Table, options.Version.Position(), startOfRun); isReplaced {
+	if _, isValid := requesttable.DecodeValidTable(options.Table, options.Version.Position(), s.adminStore.Map().Epoch); !isValid {
 		s.reportViolation(ViolationMalformed, "the next writer would replace the table of %v of %v", options.Version, r)
 	}
 	s.addTable(r, options.Table)
@@ -205,7 +205,7 @@ func (s *simulation) checkWriteBack(request *wire.Request) {
 		s.reportViolation(ViolationForgedRead, "a read stored %s of %v, which no client wrote", formatVersion(version), r)
 	}
 	s.counts[CountEmptyBallots]++
-	table := r.ballots.tables[version.TableDigest] // request.Table may be abbreviated.
+	table := r.ballots.tables[version.TableDigest]
 	s.addProposedVersion(r, register.StoreOptions{Version: version, Value: request.Value, Table: table, Epoch: request.Map.Epoch})
 }
 
@@ -290,27 +290,26 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 		return
 	}
 	table := r.decodeTable(higher)
+	chunkEntries := r.listChunkEntries(&table)
+	entries, evicted := slices.Concat(table.Entries, chunkEntries), append(table.Evicted.ListEntries(), chunkEntries...)
 	isLost := func(entry requesttable.Entry) bool {
-		if slices.ContainsFunc(table.Entries, func(kept requesttable.Entry) bool { return isSameEntry(kept, entry) }) {
+		if slices.Contains(entries, entry) {
 			return false
 		}
 		if entry.IsAnchored && s.isFinishedRequest(entry.ID) && !r.isSharedID(entry.ID) {
 			return false
 		}
-		hasID := func(evicted requesttable.Entry) bool { return evicted.ID == entry.ID }
-		isForgotten := !entry.IsAnchored && !s.mayForgetRequests(r) && !slices.ContainsFunc(table.Evicted.ListEntries(), hasID)
+		hasID := func(other requesttable.Entry) bool { return other.ID == entry.ID }
+		isForgotten := !entry.IsAnchored && !s.mayForgetRequests(r) && !slices.ContainsFunc(evicted, hasID)
 		return isForgotten || table.Horizon.Less(entry.ETag.Position())
 	}
 	isSameSlot := lower.Sequence > 0 && lower.NextSlot() == higher.NextSlot() && lower.Ballot == wire.Ballot{}
 	isETagContinued := !higher.ETag().Less(lower.ETag()) && (!isSameSlot || lower.ETag() == higher.ETag())
-	if !isETagContinued || slices.ContainsFunc(r.decodeTable(lower).Entries, isLost) {
+	isETagContinued = isETagContinued || requesttable.IsChunk(r.id, &higher) // A chunk may replace a settled one.
+	lowerTable := r.decodeTable(lower)
+	lowerEntries := append(r.listChunkEntries(&lowerTable), lowerTable.Entries...)
+	if !isETagContinued || slices.ContainsFunc(lowerEntries, isLost) {
 		s.reportViolation(ViolationLostWrite, "the stable version %s of %v does not descend from the stable version %s",
 			formatVersion(higher), r, formatVersion(lower))
 	}
-}
-
-// isSameEntry ignores the times, which a writer shifts. checkDescent instead requires that no request expires early.
-func isSameEntry(a, b requesttable.Entry) bool {
-	a.UnixSeconds = b.UnixSeconds
-	return a == b
 }

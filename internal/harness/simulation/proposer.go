@@ -58,8 +58,8 @@ func (c *proposerCall) runBallotStep(name step, e *execution, onStart func()) er
 }
 
 // Read implements proposer.Environment.
-func (c *proposerCall) Read(_ wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
-	e := c.host.newRead(c.record, options)
+func (c *proposerCall) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	e := c.host.newRead(c.record.getRecordOrChunk(id), options)
 	if err := c.runBallotStep(stepReadRecord, e, func() {}); err != nil {
 		return register.ReadResult{}, register.SetOutcome(register.ErrUnavailable, err)
 	}
@@ -92,12 +92,18 @@ func (c *proposerCall) Prepare(_ wire.RecordID, options register.PrepareOptions)
 }
 
 // Store implements proposer.Environment.
-func (c *proposerCall) Store(_ wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
-	e, outcome := c.host.newStore(c.record, options), register.ErrUnavailable
+func (c *proposerCall) Store(id wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
+	target := c.record.getRecordOrChunk(id)
+	e, outcome := c.host.newStore(target, options), register.ErrUnavailable
 	if err := c.runBallotStep(stepStore, e, func() {
 		outcome = register.ErrOutcomeUnknown
-		c.host.sim.addProposedVersion(c.record, options)
-		c.record.addBase(options.Version, c.base)
+		if target == c.record {
+			c.host.sim.addProposedVersion(target, options)
+			target.addBase(options.Version, c.base)
+		} else if options.IsNew { // Any other Store of a chunk repeats a version that a read has returned.
+			c.host.sim.addProposedVersion(target, options)
+			c.host.sim.counts[CountStoredChunks]++
+		}
 	}); err != nil {
 		return register.StoreResult{}, register.SetOutcome(outcome, err)
 	}

@@ -18,7 +18,7 @@ const (
 // checkRepairUpload takes each Store and Install that an agent or a command sends outside a read.
 func (s *simulation) checkRepairUpload(c *call) {
 	r, version := s.getRecord(c.request.Record), c.request.Version
-	s.addTable(r, r.expandTable(c.request.Table))
+	s.addTable(r, c.request.Table)
 	_, isWritten := r.findValue(version)
 	switch {
 	case c.request.Kind == wire.KindInstall:

@@ -1,10 +1,6 @@
 package simulation
 
-import (
-	"time"
-
-	"pickett.example/maskstore/internal/protocol/wire"
-)
+import "time"
 
 // This file has the servers' wall clocks. It draws no random number, so that it changes no other fault of a seed.
 
@@ -21,9 +17,4 @@ func (s *server) getWallTime() time.Time {
 		offset += 20 * time.Minute
 	}
 	return startOfRun.Add(s.sim.now + offset)
-}
-
-// forgeUptime returns an uptime that runs a thousand times too fast.
-func (a *adversary) forgeUptime(liar *server) wire.Uptime {
-	return wire.NewUptime(uint16(liar.index+1), 1000*a.sim.now)
 }

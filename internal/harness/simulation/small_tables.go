@@ -14,6 +14,8 @@ import (
 // The counts of the seeds that exceed the capacity of a request table.
 const (
 	CountEvictedSuccesses = "ballots: repeated requests acknowledged after their eviction"
+	CountStoredChunks     = "ballots: stored chunks of request IDs"
+	CountChunkMatches     = "ballots: repeated requests that a member has found in a chunk"
 	CountFullTables       = "ballots: requests refused by a full table"
 )
 
@@ -23,7 +25,14 @@ const smallTableRepetitionRounds = 4
 var errSuccessWithoutETag = fmt.Errorf("the request has taken effect, but its entry was evicted: %w", errExplained)
 
 func (s *simulation) drawSmallCapacity() requesttable.Capacity {
-	return requesttable.Capacity{EntryCount: 1 + s.random.IntN(4), RetainedCount: 4 + s.random.IntN(20)}
+	capacity := requesttable.DefaultCapacity
+	capacity.EntryCount = 1 + s.random.IntN(4)
+	capacity.RetainedCount = 4 + s.random.IntN(20)
+	if s.seed%3 != 0 { // The other seeds fill their tables.
+		capacity.ChunkRequestCount = 1 + int(s.seed/3%2)
+		capacity.ChainRequestCount = 3
+	}
+	return capacity
 }
 
 func (s *simulation) hasSmallTables() bool { return s.tableCapacity != requesttable.Capacity{} }
@@ -66,17 +75,52 @@ func (r *record) hasEffectiveDescendant(etag wire.Version) bool {
 	return slices.ContainsFunc(descendants, r.hasTakenEffect)
 }
 
-// expandTable returns the whole form of a table that some earlier table of r can expand, and any other as it is.
-func (r *record) expandTable(table []byte) []byte {
-	if !requesttable.IsAbbreviated(table) {
-		return table
+// getRecordOrChunk returns r, or the chunk of r that has id.
+func (r *record) getRecordOrChunk(id wire.RecordID) *record {
+	if id == r.id {
+		return r
 	}
-	for _, earlier := range r.ballots.tables {
-		if expanded, err := requesttable.NewReference(earlier).ExpandTable(table); err == nil {
-			return expanded
+	if index := slices.IndexFunc(r.chunks, func(chunk *record) bool { return chunk.id == id }); index >= 0 {
+		return r.chunks[index]
+	}
+	r.chunks = append(r.chunks, &record{id: id})
+	return r.chunks[len(r.chunks)-1]
+}
+
+// listChunkEntries returns the entries in the chunks that table names, whether or not servers still have those.
+func (r *record) listChunkEntries(table *requesttable.Table) (entries []requesttable.Entry) {
+	for _, chain := range table.Chains {
+		expected := chain.Digest
+		readChunk := func(id wire.RecordID) ([]byte, error) {
+			for _, w := range r.getRecordOrChunk(id).writes {
+				if wire.ChunkDigest(w.version.Digest[:]) == expected {
+					expected = wire.ChunkDigest(w.value[1:])
+					return w.value, nil
+				}
+			}
+			return nil, nil
+		}
+		_, _ = requesttable.VisitChunks(r.id, chain.ChunkChain, readChunk, func(chunk *requesttable.Table) {
+			entries = slices.Concat(entries, chunk.Entries, chunk.Evicted.ListEntries())
+		})
+	}
+	return entries
+}
+
+// inventChunkAnswer denies every request, claims all of them, or lacks every chain.
+func (a *adversary) inventChunkAnswer(lookup *wire.ChunkLookup) *wire.ChunkAnswer {
+	answer := &wire.ChunkAnswer{}
+	switch a.random.IntN(4) {
+	case 0:
+		for index := range lookup.Queries {
+			answer.Matches = append(answer.Matches, wire.ChunkMatch{Slot: lookup.Chains[0].Slot, QueryIndex: uint16(index)})
+		}
+	case 1:
+		for _, chain := range lookup.Chains {
+			answer.Missing = append(answer.Missing, wire.ChunkAddress{Slot: chain.Slot})
 		}
 	}
-	return table
+	return answer
 }
 
 // getFinishedRequests keeps only one write in a random run, which has too few for the product's limit.

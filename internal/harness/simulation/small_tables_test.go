@@ -20,7 +20,7 @@ func TestSeedsWithSmallRequestTablesKeepThePromises(t *testing.T) {
 		t.Errorf("%v\nto see the run: maskstore-harness simulate --ballots %s --small-tables --first-seed %d --seeds 1 --trace",
 			violation, BallotsFromStart, violation.Seed)
 	}
-	for _, name := range []string{CountEvictedSuccesses, CountFullTables} {
+	for _, name := range []string{CountEvictedSuccesses, CountFullTables, CountStoredChunks, CountChunkMatches} {
 		if summary.Counts[name] == 0 {
 			t.Errorf("no seed reached %q", name)
 		}
@@ -37,7 +37,9 @@ func TestEvictedRequestKeepsItsOutcome(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newWriteScript(t, BallotsFromStart)
-			s.tableCapacity = requesttable.Capacity{EntryCount: 1, RetainedCount: 3}
+			s.tableCapacity = requesttable.DefaultCapacity
+			s.tableCapacity.EntryCount = 1
+			s.tableCapacity.RetainedCount = 3
 			request := s.newRepetition(s.record, false)
 			s.runCopy(request, nil, nil)
 			s.runUpdate()

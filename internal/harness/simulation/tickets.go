@@ -21,7 +21,7 @@ const CountReplacedRequests = "ballots: requests recorded as replaced"
 // SendTicket implements proposer.Environment.
 func (c *proposerCall) SendTicket(request *wire.Request) proposer.TicketAnswers {
 	sendCount := noCrash
-	if c.beforeBroadcast != nil && !c.hasCrashed {
+	if c.beforeBroadcast != nil && !c.hasCrashed && request.Ticket != nil {
 		sendCount = c.beforeBroadcast(request)
 	}
 	return c.sendTicketToMembers(request, sendCount)
@@ -44,14 +44,17 @@ func (c *proposerCall) sendTicketToMembers(request *wire.Request, sendCount int)
 	}
 	c.hasCrashed = sendCount != noCrash
 	request.Map = clusterMap.ID()
-	if request.Ticket.Action != wire.TicketRenew {
+	if request.Ticket != nil && request.Ticket.Action != wire.TicketRenew {
 		c.lastTicket = answers
 	}
 	isNeeded := func() bool { return request.Window > 0 && c.lastTicket == answers && !c.hasCrashed }
 	members := h.sim.getMembers(clusterMap, request.Record)
 	for index, member := range members[:min(sendCount, len(members))] {
 		h.getEngine().Call(member.Server, request, isNeeded, func(reply *wire.Reply, _ error) {
-			if reply != nil && c.alterReply != nil {
+			if reply != nil && reply.Chunks != nil && len(reply.Chunks.Matches) > 0 && !member.isByzantine {
+				h.sim.counts[CountChunkMatches]++
+			}
+			if reply != nil && reply.Ticket != nil && c.alterReply != nil {
 				c.alterReply(request, reply)
 			}
 			if reply != nil && reply.Ticket != nil && reply.Ticket.State == wire.TicketInvited && !member.isByzantine {

@@ -11,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/access"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -62,6 +63,7 @@ func (j *Journal) RecordRequest(sender access.Principal, request *wire.Request, 
 		return responder
 	}
 	switch {
+	case requesttable.IsChunk(request.Record, &request.Version): // It has only the IDs of writes that have their own entries.
 	case isRead(request) && sender.Role != pki.RoleRepair:
 		if request.Kind == wire.KindQuery || request.IsBlind {
 			return &queryResponder{next: responder, journal: j, clientID: sender.ID, record: request.Record}

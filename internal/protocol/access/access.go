@@ -37,14 +37,16 @@ const (
 
 // permittedSenders has a row for each kind of request. No server may send any.
 var permittedSenders = [256]senders{
-	wire.KindRead:     everyone,
-	wire.KindFetch:    everyone,
-	wire.KindQuery:    everyone,
-	wire.KindPrepare:  everyone,
-	wire.KindStore:    everyone,
-	wire.KindCommit:   everyone,
-	wire.KindTicket:   everyone,
-	wire.KindExchange: everyone,
+	wire.KindRead:    everyone,
+	wire.KindFetch:   everyone,
+	wire.KindQuery:   everyone,
+	wire.KindPrepare: everyone,
+	wire.KindStore:   everyone,
+	wire.KindCommit:  everyone,
+	wire.KindTicket:  everyone,
+
+	wire.KindSearchChunks: everyone,
+	wire.KindExchange:     everyone,
 
 	wire.KindStatus:      connections,
 	wire.KindReportTerms: connections,

@@ -95,16 +95,17 @@ func (a *announcement) listIDs() []uint64 {
 // An applied request has an entry above its anchor. A refused one may have an entry at the anchor
 // itself, because a refusal keeps the ETag. Its caller was then told that it never takes effect.
 // A request that has copies needs no anchor, because the table retains its ID for longer than an announcement is valid.
+// If table has chunks, such a request counts as undecided only after searchChunksFor.
 func (a *announcement) isUndecidedIn(table *requesttable.Table, now time.Time) bool {
 	isRecent := now.Sub(time.Unix(0, a.UnixNano)).Abs() <= maxAnnouncementAge
-	return isRecent && !slices.ContainsFunc(a.listIDs(), func(id uint64) bool { return !a.isIDUndecidedIn(id, table, now) })
+	return isRecent && !slices.ContainsFunc(a.listIDs(), func(id uint64) bool { return !a.isIDUndecidedIn(id, table) })
 }
 
-func (a *announcement) isIDUndecidedIn(id uint64, table *requesttable.Table, now time.Time) bool {
+func (a *announcement) isIDUndecidedIn(id uint64, table *requesttable.Table) bool {
 	_, isRecorded := table.FindEntry(id)
 	mayBeEvicted := a.Anchor.Less(table.Horizon) || (a.Kind == kindPatch && !table.RefusalHorizon.Less(a.Anchor))
 	if a.HasCopies {
-		_, mayBeEvicted = table.Evicted.FindOutcome(id, now)
+		mayBeEvicted = table.FindRetainedRequest(id) != nil
 	}
 	return !isRecorded && !mayBeEvicted
 }

@@ -73,9 +73,15 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 func (c *call) selectBatch(base wire.Version, table *requesttable.Table) (members []batchMember) {
 	selectedIDs := map[uint64]bool{c.id: true}
 	freeCount := c.countFreeIDs(table) - 1 // The call's own request may need one.
+	var collected []announcement
 	for _, sealed := range c.receiveCollection() {
-		other, isValid := decodeAnnouncement(c.request.Batcher.OpenAnnouncement(sealed))
-		if !isValid || other.Kind != c.request.selectAnnouncementKind() || other.Generation != c.generation {
+		if other, isValid := decodeAnnouncement(c.request.Batcher.OpenAnnouncement(sealed)); isValid {
+			collected = append(collected, other)
+		}
+	}
+	c.searchChunksFor(table, collected)
+	for _, other := range collected {
+		if other.Kind != c.request.selectAnnouncementKind() || other.Generation != c.generation {
 			continue
 		}
 		if other.Kind == kindPatch && other.BaseID != base.ValueID() {

@@ -40,7 +40,7 @@ func Write(env Environment, request Request) (Result, error) {
 // FenceRecord runs an empty ballot, and returns its version, value and table. A write that was
 // sent before the call is then part of that version, or never takes effect. Every error wraps register.ErrUnavailable.
 //
-// That table also has the unexpired ones of restored, so that none of those is evaluated again.
+// That table also has the requests of restored, so that none of those is evaluated again.
 func FenceRecord(env Environment, record wire.RecordID, restored ...requesttable.Request) (register.ReadResult, error) {
 	var fenced register.ReadResult
 	conclude := func(stable register.ReadResult) (*Result, error) {
@@ -70,11 +70,12 @@ func (c *call) addRestoredRequests(base register.ReadResult, restored []requestt
 	if len(restored) == 0 {
 		return base.Table
 	}
-	table, _ := requesttable.DecodeOrReplace(base.Table, base.Version.Position(), c.votedTime)
-	table.AlignTimes(c.clocks)
-	if !table.RetainUnknownRequests(requesttable.AlignRequests(restored, c.clocks), base.Version.ETag(), c.votedTime) {
+	table, _ := c.loadTable(base)
+	c.advanceSerial(&table, base)
+	if !table.AddUnknownRequests(restored, base.Version, 0) {
 		return base.Table
 	}
+	table.EvictEntries(c.request.TableCapacity.EntryCount)
 	return table.Encode()
 }
 
@@ -89,11 +90,10 @@ type call struct {
 	epoch      uint64
 	generation uint64 // of the record in that epoch
 
-	// votedTime is the members' time at the last Prepare. It dates request IDs and announcements.
-	votedTime  time.Time
-	clocks     requesttable.ClockReadings // of that Prepare
-	clocksBase wire.Version               // its base
-	start      callStart
+	// votedTime is the members' time at the last Prepare. It dates announcements.
+	votedTime time.Time
+	held      heldVote // of that Prepare
+	start     callStart
 
 	// anchor, unless nil, is at or below the position of every entry that the request may have.
 	anchor *wire.Position
@@ -108,6 +108,8 @@ type call struct {
 	delivered *proposal
 	// finalError, unless nil, is the error of a request with IsErrorFinal, which is then never evaluated again.
 	finalError *finalError
+	// failedChunkBallot is the last ballot in which members have refused a chunk.
+	failedChunkBallot wire.RecordBallot
 	// isDelegated says that another call may make the request take effect, as far as this one knows.
 	isDelegated bool
 	// needsExclusiveBallot says that a shared ballot has shown a base, whose value the request must read.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -41,26 +40,10 @@ type callStart struct {
 func (c *call) recordClocks(prepared *register.PrepareResult) {
 	readings, now := prepared.Clocks, c.env.Now()
 	c.votedTime = voteOnTime(readings, now)
-	c.clocks = requesttable.ClockReadings{
-		Members: readings, RoundDuration: min(max(now.Sub(c.contention.attemptStartedAt), 0), requesttable.Retention),
-		VotedTime: c.votedTime, OwnTime: now, VouchCount: prepared.VouchCount, Epoch: prepared.Base.Epoch,
-		EarlyMembers: prepared.EarlyMembers,
-	}
-	c.clocksBase = prepared.Base.Version
+	c.held = heldVote{prepared.Base.Version, prepared.HeldSerial}
 	if c.start.receivedAt.IsZero() {
 		c.start = callStart{readings, c.votedTime, now}
 	}
-}
-
-// getClocksFor returns the readings for the table of version, which may have been written after the last Prepare.
-func (c *call) getClocksFor(version wire.Version) requesttable.ClockReadings {
-	readings := c.clocks
-	if version != c.clocksBase {
-		for member := range readings.Members {
-			readings.EarlyMembers.Add(member)
-		}
-	}
-	return readings
 }
 
 // lifetime bounds a call on each member's monotonic clock.

@@ -21,7 +21,6 @@ func makeClocks(elapsed time.Duration) (readings []wire.Clocks) {
 		monotonic := (member+1)<<40 + uint64(elapsed.Microseconds())
 		readings = append(readings, wire.Clocks{
 			UnixMicro: uint64(serverTime.Add(elapsed).UnixMicro()), MonotonicMicro: monotonic,
-			Uptime: wire.NewUptime(uint16(member+1), time.Hour+elapsed),
 		})
 	}
 	return readings
@@ -35,27 +34,12 @@ func makeLifetime(start, minDuration time.Duration) lifetime {
 	return measured
 }
 
-// makeFullTable returns count entries of unanchored writes at addedAt, with the IDs from 1.
-func makeFullTable(count uint64, addedAt time.Time) (table requesttable.Table) {
+// makeFullTable returns count entries of unanchored writes, with the IDs from 1.
+func makeFullTable(count uint64) (table requesttable.Table) {
 	for id := range count {
-		table.Entries = append(table.Entries, requesttable.NewEntry(id+1, addedAt, requesttable.Applied, makeETag(1)))
+		table.Entries = append(table.Entries, requesttable.NewEntry(id+1, 0, requesttable.Applied, makeETag(1)))
 	}
 	return table
-}
-
-// 0.6 core-1, core-6 and core-10
-func TestWritersClockNeitherDatesNorExpiresRequests(t *testing.T) {
-	for _, offset := range []time.Duration{-16 * time.Minute, 16 * time.Minute, year} {
-		env := &scriptedEnvironment{clockOffset: offset, stores: []bool{true}}
-		env.addPrepare(3, true, makeState(makeETag(2), 2, makeFullTable(10, serverTime)))
-		if _, err := env.runWrite(Request{ID: requestID}); err != nil {
-			t.Fatal(err)
-		}
-		table, _ := requesttable.Decode(env.sent[0].Table)
-		if entry, _ := table.FindEntry(requestID); len(table.Entries) != 11 || int64(entry.UnixSeconds) != serverTime.Unix() {
-			t.Errorf("with an offset of %v the table has %d entries and %+v, expected 11 and the servers' time", offset, len(table.Entries), entry)
-		}
-	}
 }
 
 func TestLiarsAndOneWrongClockDoNotMoveTheTime(t *testing.T) {
@@ -71,21 +55,6 @@ func TestLiarsDoNotSetTheTimeAmongMembersThatSendNone(t *testing.T) {
 	readings := slices.Concat(makeClocks(year)[:2], make([]wire.Clocks, 8))
 	if voted := voteOnTime(readings, serverTime); !voted.Equal(serverTime) {
 		t.Errorf("the time is %v, expected the caller's %v", voted, serverTime)
-	}
-}
-
-// 0.6 core-6
-func TestTableFromTheFutureIsRedatedEvenIfItIsFull(t *testing.T) {
-	env := &scriptedEnvironment{stores: []bool{true}}
-	env.addPrepare(3, true, makeState(makeETag(2), 2, makeFullTable(4, serverTime.Add(year))))
-	env.addPrepare(4, true, env.getFirstSent)
-	_, err := env.runWrite(Request{ID: requestID, TableCapacity: requesttable.Capacity{EntryCount: 4, RetainedCount: 4}})
-	if !errors.Is(err, ErrTableFull) || len(env.sent) != 1 {
-		t.Fatalf("Write returned %v after %d Stores, expected a full table after one", err, len(env.sent))
-	}
-	table, _ := requesttable.Decode(env.sent[0].Table)
-	if count := table.CountRetainedRequests(serverTime.Add(requesttable.Retention + time.Minute)); count != 0 {
-		t.Errorf("the table retains %d requests after the retention, expected 0", count)
 	}
 }
 
@@ -116,8 +85,11 @@ func TestPatchWithoutAProvenPositionWaitsForTheNextBatch(t *testing.T) {
 
 // 0.6 access-7
 func TestInvalidTableIsReplaced(t *testing.T) {
+	future := requesttable.Table{Horizon: makeETag(1).Position(), Serial: 1 << 63}
 	distant := requesttable.Table{Horizon: makeETag(9).Position()}
-	for name, encoded := range map[string][]byte{"malformed": {1, 0xff}, "horizon above its version": distant.Encode()} {
+	for name, encoded := range map[string][]byte{
+		"malformed": {1, 0xff}, "horizon above its version": distant.Encode(), "serial of a later epoch": future.Encode(),
+	} {
 		base := makeBase(2, 2)()
 		base.Table = encoded
 		newEnvironment := func() *scriptedEnvironment {
@@ -150,7 +122,7 @@ func (e steppedClocksEnvironment) Prepare(record wire.RecordID, options register
 }
 
 func checkRepetitionAfterClockStep(t *testing.T, step, writerStep time.Duration) {
-	table := makeFullTable(1+requesttable.MinEntryCount, serverTime)
+	table := makeFullTable(1 + requesttable.MinEntryCount)
 	table.Entries[0].ID = requestID
 	scripted := &scriptedEnvironment{clockOffset: writerStep, stores: []bool{true, true}}
 	scripted.addPrepare(3, true, makeState(makeETag(2), 2, table))
@@ -176,33 +148,9 @@ func TestRequestIDOutlastsALargeStepOfMostServerClocks(t *testing.T) {
 }
 
 // server-clocks
-func TestRequestIDWithoutAStampOutlastsAStepOfAllClocks(t *testing.T) {
+func TestRequestIDOutlastsAStepOfAllClocks(t *testing.T) {
 	step := requesttable.Retention + time.Minute
 	checkRepetitionAfterClockStep(t, step, step)
-}
-
-// A tag without a stamp would otherwise refuse its request for ever.
-func TestRefusalByATagStoresItsStamp(t *testing.T) {
-	const tag = 1 << 60
-	table := makeFullTable(1, serverTime.Add(-time.Hour))
-	table.Entries[0].ID = requesttable.AddTag(1, tag)
-	env := &scriptedEnvironment{stores: []bool{true}}
-	env.addPrepare(3, true, makeState(makeETag(2), 2, table))
-	errRepetition, hasTag := errors.New("repetition"), false
-	_, err := Write(env, Request{
-		Tag: tag, ReportTag: func(isFound bool) { hasTag = isFound }, NeedsStableBase: true,
-		Change: func(register.ReadResult, wire.Version) (Effect, error) { return Effect{}, errRepetition },
-	})
-	if !errors.Is(err, errRepetition) || !hasTag {
-		t.Fatalf("Write returned %v and hasTag is %t, expected %v and true", err, hasTag, errRepetition)
-	}
-	const elapsed = requesttable.Retention + time.Minute
-	now := serverTime.Add(elapsed)
-	stored, _ := requesttable.Decode(env.sent[0].Table)
-	stored.AlignTimes(requesttable.ClockReadings{Members: makeClocks(elapsed), VotedTime: now, OwnTime: now, VouchCount: 3, Epoch: 1})
-	if stored.HasTag(tag, now) {
-		t.Errorf("the tag has not expired %v after the refusal", elapsed)
-	}
 }
 
 // far-editors: the product of a negative duration overflowed.

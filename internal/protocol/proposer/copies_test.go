@@ -12,7 +12,7 @@ import (
 const aliasID = 43
 
 func makeTable(id uint64, outcome requesttable.Outcome, etag wire.Version) requesttable.Table {
-	return requesttable.Table{Entries: []requesttable.Entry{requesttable.NewEntry(id, serverTime, outcome, etag)}}
+	return requesttable.Table{Entries: []requesttable.Entry{requesttable.NewEntry(id, 0, outcome, etag)}}
 }
 
 func TestCopyWithAnotherSpellingReturnsTheFirstResult(t *testing.T) {
@@ -76,7 +76,7 @@ func TestRequestThatAFenceHasRestoredIsNotEvaluatedAgain(t *testing.T) {
 	env := &scriptedEnvironment{stores: []bool{true, true}}
 	env.addPrepare(3, true, makeBase(2, 2))
 	env.addPrepare(4, true, env.getFirstSent)
-	if _, err := FenceRecord(env, wire.RecordID{}, requesttable.Request{ID: requestID, UnixSeconds: uint32(serverTime.Unix())}); err != nil {
+	if _, err := FenceRecord(env, wire.RecordID{}, requesttable.Request{ID: requestID}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := env.runWrite(Request{ID: requestID}); !errors.Is(err, ErrEntryEvicted) || env.changeCount != 0 {

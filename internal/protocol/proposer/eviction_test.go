@@ -3,22 +3,27 @@ package proposer
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// checkRepetitionAfterBurst repeats a request without an ETag 10 s after its first copy and laterCount other requests.
+func makeCapacity(entryCount, retainedCount int) requesttable.Capacity {
+	capacity := requesttable.DefaultCapacity
+	capacity.EntryCount = entryCount
+	capacity.RetainedCount = retainedCount
+	return capacity
+}
+
+// checkRepetitionAfterBurst repeats a request without an ETag after its first copy and laterCount other requests.
 func checkRepetitionAfterBurst(t *testing.T, laterCount uint64) {
 	env := &scriptedEnvironment{stores: []bool{true}}
 	var table requesttable.Table
-	recordedAt := env.Now().Add(-10 * time.Second)
 	for index := range 1 + laterCount {
-		table.Entries = append(table.Entries, requesttable.NewEntry(requestID+index, recordedAt, requesttable.Applied, makeETag(1+index)))
+		table.Entries = append(table.Entries, requesttable.NewEntry(requestID+index, 0, requesttable.Applied, makeETag(1+index)))
 	}
-	table.EvictEntries(recordedAt, requesttable.MaxEntryCount)
+	table.EvictEntries(requesttable.MaxEntryCount)
 	env.addPrepare(2, true, makeState(makeETag(1+laterCount), 1, table))
 	result, err := env.runWrite(Request{ID: requestID})
 	if err != nil || result.Outcome != requesttable.Applied || env.changeCount > 0 {
@@ -43,10 +48,9 @@ func TestBatchRetainsRequestsThatHaveCopies(t *testing.T) {
 		announcements[index].HasCopies = true
 	}
 	var table requesttable.Table
-	now := new(scriptedEnvironment).Now()
-	table.Evicted.AddEntry(new(requesttable.NewEntry(1, now, requesttable.Applied, makeETag(1))))
+	table.Evicted.AddEntry(new(requesttable.NewEntry(1, 0, requesttable.Applied, makeETag(1))))
 	env, request := newTurnEnvironment(table, 10, announcements...), ownPatch
-	request.TableCapacity = requesttable.Capacity{EntryCount: 1, RetainedCount: table.CountRetainedRequests(now) + 2}
+	request.TableCapacity = makeCapacity(1, 3+2) // A group of one ID counts as three.
 	if _, err := env.runWrite(request); err != nil {
 		t.Fatal(err)
 	}
@@ -61,21 +65,19 @@ func TestBatchRetainsRequestsThatHaveCopies(t *testing.T) {
 
 func TestFullTableRefusesOnlyRequestsWithoutAnAnchor(t *testing.T) {
 	for name, test := range map[string]struct {
-		request   Request
-		age       time.Duration
-		isRefused bool
+		request    Request
+		heldSerial uint64
+		isRefused  bool
 	}{
-		"ID":                  {Request{ID: requestID}, requesttable.Retention, true},
-		"ID after the expiry": {Request{ID: requestID}, requesttable.Retention + time.Minute, false},
+		"ID":                  {Request{ID: requestID}, 0, true},
+		"ID after the expiry": {Request{ID: requestID}, 1, false},
 		"ID and ETag":         {Request{ID: requestID, Expected: makeETag(1)}, 0, false},
 		"no ID":               {Request{}, 0, false},
 	} {
-		env := &scriptedEnvironment{stores: []bool{true}}
-		var table requesttable.Table
-		stampedAt := serverTime.Add(-test.age)
-		table.AlignTimes(requesttable.ClockReadings{Members: makeClocks(-test.age), VotedTime: stampedAt, OwnTime: stampedAt, VouchCount: 3, Epoch: 1})
+		env := &scriptedEnvironment{stores: []bool{true, true}, heldSerial: test.heldSerial}
+		table := requesttable.Table{Serial: 1}
 		for index := range uint64(requesttable.MaxRetainedCount) {
-			table.Evicted.AddEntry(&requesttable.Entry{ID: (index + 1) << 32, UnixSeconds: uint32(env.Now().Add(-test.age).Unix())})
+			table.Evicted.AddEntry(&requesttable.Entry{ID: (index + 1) << 32, Serial: 1})
 		}
 		env.addPrepare(2, true, makeState(makeETag(1), 1, table))
 		_, err := env.runWrite(test.request)
@@ -107,15 +109,17 @@ func TestRequestThatWaitsBehindABurstStillApplies(t *testing.T) {
 
 // 0.6 ballots-5
 func TestBatchFollowsTheEvictionOfOtherRefusals(t *testing.T) {
-	for name, refusedAt := range map[string]time.Time{"retained": serverTime, "expired": serverTime.Add(-2 * requesttable.Retention)} {
-		var table requesttable.Table
+	for name, expiredSerial := range map[string]uint64{"retained": 0, "expired": 1} {
+		table := requesttable.Table{Serial: 1, ExpiredSerial: expiredSerial}
 		for id := range uint64(requesttable.MaxEntryCount + 1) {
-			table.Entries = append(table.Entries, requesttable.NewEntry(100+id, refusedAt, requesttable.NewRefusal(1), makeETag(5)))
+			table.Entries = append(table.Entries, requesttable.NewEntry(100+id, 1, requesttable.NewRefusal(1), makeETag(5)))
 		}
-		table.EvictEntries(serverTime, requesttable.MaxEntryCount)
+		table.EvictEntries(requesttable.MaxEntryCount)
 		env := newTurnEnvironment(table, 10, makeAnnouncement(kindPatch, 1, "+other"))
-		if _, err := env.runWrite(ownPatch); err != nil || string(env.sent[0].Value) != "own+other" {
-			t.Errorf("%s: Write returned %v and stored %q, expected both patches", name, err, env.sent[0].Value)
+		env.stores = []bool{true, true} // The first may be that of a chunk.
+		_, err := env.runWrite(ownPatch)
+		if stored := env.sent[len(env.sent)-1].Value; err != nil || string(stored) != "own+other" {
+			t.Errorf("%s: Write returned %v and stored %q, expected both patches", name, err, stored)
 		}
 	}
 }

@@ -12,10 +12,8 @@ import (
 // or the base unchanged.
 func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) {
 	base := prepared.Base
-	table, isReplaced := requesttable.DecodeOrReplace(base.Table, base.Version.Position(), c.votedTime)
-	needsStoring := table.AlignTimes(c.clocks)
-	isLowered := table.LowerFutureTimes(c.votedTime)
-	if isReplaced || needsStoring || isLowered {
+	table, isValid := c.loadTable(base)
+	if !isValid {
 		// The table must be stored even if it refuses this request, or it would do so for ever.
 		prepared.Base.Table = table.Encode()
 		return c.storeBase(&prepared, func(register.ReadResult) (*Result, error) { return nil, nil })
@@ -50,11 +48,7 @@ func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttabl
 		return nil, ErrTableFull
 	}
 	if c.request.Tag != 0 {
-		hasTag := table.HasTag(c.request.Tag, c.votedTime)
-		c.request.ReportTag(hasTag)
-		if hasTag { // The tag may not age until its aligned time is stored, and it may refuse this request.
-			prepared.Base.Table = table.Encode()
-		}
+		c.request.ReportTag(table.HasTag(c.request.Tag))
 	}
 	p, err := c.evaluateBatch(prepared.Base, table)
 	// A false condition may become true, so it needs an entry if another call may evaluate the same request.
@@ -98,7 +92,7 @@ func (c *call) mayConfirmBase(p *proposal, err error) bool {
 
 // countFreeIDs returns the number of further requests that table can retain.
 func (c *call) countFreeIDs(table *requesttable.Table) int {
-	return c.request.TableCapacity.RetainedCount - table.CountRetainedRequests(c.votedTime)
+	return table.CountFreeRequests(c.request.TableCapacity)
 }
 
 // storeBase runs an empty ballot, which makes the base stable. It passes the stable version to conclude.
@@ -124,6 +118,10 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 	if err := c.checkGuard(); err != nil {
 		return nil, err
 	}
+	if err := c.storeChunk(prepared, table, 1+len(p.members)); err != nil {
+		return nil, err
+	}
+	c.advanceSerial(table, prepared.Base)
 	c.addEntries(table, p)
 	options := register.StoreOptions{Version: p.etag, Value: p.effect.Stored, Table: table.Encode(), IsOriginal: p.effect.Stored != nil}
 	if p.effect.Stored == nil {
@@ -146,12 +144,11 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 
 // addEntries records p in table, and evicts the expired entries.
 func (c *call) addEntries(table *requesttable.Table, p *proposal) {
-	now := c.votedTime
 	if p.effect.Stored != nil {
-		table.AddUnknownRequests(requesttable.AlignRequests(c.request.RestoredRequests, c.clocks), p.etag, now)
+		table.AddUnknownRequests(c.request.RestoredRequests, p.etag, c.request.TableCapacity.EntryCount)
 	}
 	addEntry := func(id uint64, outcome requesttable.Outcome, isAnchored bool) {
-		entry := requesttable.NewEntry(id, now, outcome, p.etag)
+		entry := requesttable.NewEntry(id, table.Serial, outcome, p.etag)
 		entry.IsAnchored = isAnchored
 		table.Entries = append(table.Entries, entry)
 	}
@@ -162,7 +159,7 @@ func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 		addEntry(c.id, p.effect.Outcome, !c.request.needsRetention())
 	}
 	table.RemoveFinished(c.request.FinishedRequests)
-	table.EvictEntries(now, c.request.TableCapacity.EntryCount)
+	table.EvictEntries(c.request.TableCapacity.EntryCount)
 	if p.effect.Stored != nil && !c.request.IsUnconditional {
 		table.LastConditional = p.etag.Position()
 	}

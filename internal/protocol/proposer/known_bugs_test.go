@@ -14,11 +14,11 @@ import (
 func checkOvertakenPatch(t *testing.T, overtakingCount uint64) {
 	var table requesttable.Table
 	for index := range overtakingCount {
-		entry := requesttable.NewEntry(100+index, serverTime, requesttable.Applied, makeETag(anchor.Counter+1))
+		entry := requesttable.NewEntry(100+index, 0, requesttable.Applied, makeETag(anchor.Counter+1))
 		entry.IsAnchored = true
 		table.Entries = append(table.Entries, entry)
 	}
-	table.EvictEntries(serverTime, requesttable.MaxEntryCount)
+	table.EvictEntries(requesttable.MaxEntryCount)
 	env := &scriptedEnvironment{stores: []bool{true}}
 	env.addPrepare(7, true, makeState(makeETag(anchor.Counter+1), 6, table))
 	change := func(register.ReadResult, wire.Version) (Effect, error) { return Effect{Stored: []byte("own")}, nil }
@@ -46,21 +46,6 @@ func TestRecordAtTheMaximumCounterCanBeReplaced(t *testing.T) {
 		env := &scriptedEnvironment{stores: []bool{true}}
 		env.addPrepare(2, true, makeState(makeETag(math.MaxUint64), 1, requesttable.Table{}))
 		if _, err := env.runWrite(Request{IsUnconditional: true}); err != nil {
-			t.Errorf("Write returned %v, expected a success", err)
-		}
-	})
-}
-
-func TestRecordAcceptsARequestIDAfterManyOthers(t *testing.T) {
-	knownbug.ExpectFailure(t, "listed-20", "reached its limit of request IDs", func(t *testing.T) {
-		var table requesttable.Table
-		for id := range uint64(requesttable.MaxRetainedCount) {
-			entry := requesttable.NewEntry(100+id, serverTime, requesttable.Applied, makeETag(1))
-			table.Evicted.AddEntry(&entry)
-		}
-		env := &scriptedEnvironment{stores: []bool{true, true}}
-		env.addPrepare(3, true, makeState(makeETag(2), 2, table))
-		if _, err := env.runWrite(Request{ID: requestID}); err != nil {
 			t.Errorf("Write returned %v, expected a success", err)
 		}
 	})

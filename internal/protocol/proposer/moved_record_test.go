@@ -3,7 +3,6 @@ package proposer
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -19,12 +18,11 @@ func makeEdit(base wire.Version, digestByte byte) wire.Version {
 
 // writeMovedRecord sends request to a record that a move has created a day ago. It has an entry for each of edits.
 func writeMovedRecord(request Request, current wire.Version, edits ...wire.Version) (Result, error) {
-	movedAt := serverTime.Add(-24 * time.Hour)
 	var table requesttable.Table
-	requests := requesttable.ConvertBackupRequests([]requesttable.Request{{ID: 2, UnixSeconds: uint32(movedAt.Unix())}}, true, movedAt)
-	table.AddUnknownRequests(requests, makeEdit(wire.Version{}, 1), movedAt)
+	requests := requesttable.ConvertBackupRequests([]requesttable.Request{{ID: 2}}, true)
+	table.AddUnknownRequests(requests, makeEdit(wire.Version{}, 1), requesttable.MaxEntryCount)
 	for index, edit := range edits {
-		table.Entries = append(table.Entries, requesttable.NewEntry(uint64(100+index), serverTime, requesttable.Applied, edit))
+		table.Entries = append(table.Entries, requesttable.NewEntry(uint64(100+index), 0, requesttable.Applied, edit))
 	}
 	env := &scriptedEnvironment{}
 	env.addPrepare(3, true, makeState(current, 2, table))

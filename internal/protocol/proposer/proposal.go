@@ -61,8 +61,16 @@ func (c *call) selectChainStart(highestCounter uint64) wire.Version {
 
 // canRepeatProposal reports whether the open proposal is also a valid result of the request on base.
 func (c *call) canRepeatProposal(base wire.Version, table *requesttable.Table) bool {
+	if c.open == nil {
+		return false
+	}
+	var announcements []announcement
+	for _, member := range c.open.members {
+		announcements = append(announcements, member.announcement)
+	}
+	c.searchChunksFor(table, announcements)
 	switch {
-	case c.open == nil || !c.open.isBatchUndecidedIn(table, c.votedTime):
+	case !c.open.isBatchUndecidedIn(table, c.votedTime):
 		return false
 	case !c.request.needsBaseValue():
 		return c.open.etag.Counter > base.Counter

@@ -18,7 +18,7 @@ type Environment interface {
 	Prepare(record wire.RecordID, options register.PrepareOptions) (register.PrepareResult, error)
 	// Store returns an error that wraps register.ErrUnavailable only if nothing was sent.
 	Store(record wire.RecordID, options register.StoreOptions) (register.StoreResult, error)
-	// SendTicket sends a Ticket request to each member of its record's group, even after the call's deadline.
+	// SendTicket sends a Ticket or SearchChunks request to each member of its record's group, even after the call's deadline.
 	SendTicket(request *wire.Request) TicketAnswers
 	// RepeatTicket sends request count times in the background, each time after interval. None is sent once stop has returned.
 	RepeatTicket(request *wire.Request, interval time.Duration, count int) (stop func())
@@ -47,6 +47,7 @@ type TicketAnswer struct {
 	Member     int               // the index in the group
 	Reply      *wire.TicketReply // nil if the request has failed or was refused
 	IsFollowUp bool
+	Chunks     *wire.ChunkAnswer // replaces Reply for a SearchChunks request
 }
 
 // NewTicketAnswer converts a message of member. reply is nil if the request has failed.
@@ -54,5 +55,5 @@ func NewTicketAnswer(member int, reply *wire.Reply) *TicketAnswer {
 	if reply == nil || reply.Status != wire.StatusOK {
 		return &TicketAnswer{Member: member}
 	}
-	return &TicketAnswer{Member: member, Reply: reply.Ticket, IsFollowUp: reply.Kind == wire.KindFollowUp}
+	return &TicketAnswer{Member: member, Reply: reply.Ticket, IsFollowUp: reply.Kind == wire.KindFollowUp, Chunks: reply.Chunks}
 }

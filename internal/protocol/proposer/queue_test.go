@@ -123,7 +123,7 @@ func TestBatchHasOnlyVouchedAndUndecidedPatches(t *testing.T) {
 	expired.UnixNano -= maxAnnouncementAge.Nanoseconds() + 1
 	recovered.Generation++
 	copied.UnixNano++
-	recorded := []requesttable.Entry{requesttable.NewEntry(other.ID, time.Unix(1000, 0), requesttable.Applied, makeETag(5))}
+	recorded := []requesttable.Entry{requesttable.NewEntry(other.ID, 0, requesttable.Applied, makeETag(5))}
 	for name, test := range map[string]struct {
 		table         requesttable.Table
 		senderCount   int
@@ -190,7 +190,7 @@ func TestBatchRecordsEachOutcome(t *testing.T) {
 func TestBatchIsNotRepeatedAfterAnotherWriterHasRefusedItsPatch(t *testing.T) {
 	other := makeAnnouncement(kindPatch, 1, "+other")
 	env := newTurnEnvironment(requesttable.Table{}, 10, other)
-	refusal := requesttable.NewEntry(other.ID, time.Unix(1000, 0), requesttable.NewRefusal(1), makeETag(5))
+	refusal := requesttable.NewEntry(other.ID, 0, requesttable.NewRefusal(1), makeETag(5))
 	env.addPrepare(9, true, makeState(makeETag(5), 8, requesttable.Table{Entries: []requesttable.Entry{refusal}}))
 	env.stores = []bool{false, true}
 	if _, err := env.runWrite(ownPatch); err != nil || bytes.Contains(env.sent[1].Value, other.patch) {

@@ -13,8 +13,7 @@ import (
 
 // concludeFromStable returns the result that a stable version, with its table, gives the call, or nil.
 func (c *call) concludeFromStable(stable register.ReadResult) (*Result, error) {
-	table, _ := requesttable.DecodeOrReplace(stable.Table, stable.Version.Position(), c.votedTime)
-	table.AlignTimes(c.getClocksFor(stable.Version))
+	table, _ := c.loadTable(stable)
 	result, err := c.findResult(stable, &table)
 	switch {
 	case err != nil:
@@ -36,6 +35,9 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 			return &Result{Outcome: requesttable.Replaced}, nil
 		}
 		return nil, nil
+	}
+	if err := c.searchChunks(table, c.listOwnQueries(table)); err != nil {
+		return nil, err
 	}
 	recorded := c.findRecordedResult(table, etag)
 	// If a long pause has expired the entry of this call's own proposal, a failure may be that of a later copy.
@@ -66,7 +68,7 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 	return &Result{Outcome: requesttable.Conflict, ETag: etag}, nil
 }
 
-// isRetainedIfEvicted reports whether any entry that this call has caused is still among the entries or the evicted requests.
+// isRetainedIfEvicted reports whether any entry that this call has caused is still in the table or in its chunks.
 func (c *call) isRetainedIfEvicted() bool {
 	age := max(c.votedTime.Sub(c.start.votedTime).Abs(), c.env.Now().Sub(c.start.receivedAt))
 	return !c.request.isAnchored() && age <= maxAnnouncementAge
@@ -93,15 +95,19 @@ func (c *call) findResultOfID(id uint64, table *requesttable.Table, etag wire.Ve
 		c.isDelegated = c.isDelegated || c.request.ID != 0
 		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}
 	}
-	outcome, isFound := table.Evicted.FindOutcome(id, c.votedTime)
-	if !isFound || c.request.isAnchored() {
+	if !c.request.needsRetention() {
 		return nil
 	}
-	c.isDelegated = true
-	if outcome.IsSuccess() {
-		return &Result{Outcome: outcome}
+	retained := table.FindRetainedRequest(id)
+	// A tagged request has a random ID, which no lost request can have before the call has sent it.
+	if retained == nil || (c.request.isAnchored() && retained.Outcome == requesttable.Unknown && c.anchor == nil) {
+		return nil
 	}
-	return &Result{Outcome: outcome, ETag: etag}
+	c.isDelegated = c.isDelegated || c.request.ID != 0
+	if retained.ETag.IsZero() && !retained.Outcome.IsSuccess() {
+		return &Result{Outcome: retained.Outcome, ETag: etag}
+	}
+	return &Result{Outcome: retained.Outcome, ETag: retained.ETag}
 }
 
 // mayBeLost reports whether a recovery may have lost the version expected, and with it the entry of

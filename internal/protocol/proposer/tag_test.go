@@ -13,12 +13,12 @@ const requestTag = 0x0123456789abcdef
 // runTaggedWrite returns the table that a request with requestTag stores, and whether table had that tag.
 func runTaggedWrite(t *testing.T, table requesttable.Table, clockOffset time.Duration) (stored requesttable.Table, hasTag bool) {
 	t.Helper()
-	env := &scriptedEnvironment{clockOffset: clockOffset, stores: []bool{true}}
+	env := &scriptedEnvironment{clockOffset: clockOffset, stores: []bool{true, true}}
 	env.addPrepare(3, true, makeState(makeETag(table.LastConditional.Counter+2), 2, table))
 	if _, err := env.runWrite(Request{Tag: requestTag, ReportTag: func(isFound bool) { hasTag = isFound }}); err != nil {
 		t.Fatal(err)
 	}
-	stored, err := requesttable.Decode(env.sent[0].Table)
+	stored, err := requesttable.Decode(env.sent[len(env.sent)-1].Table)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,8 +42,8 @@ func TestWritersClockDoesNotExpireATag(t *testing.T) {
 // s1write-3
 func TestTagOutlastsTheEvictionOfItsEntry(t *testing.T) {
 	table, _ := runTaggedWrite(t, requesttable.Table{}, 0)
-	table.Entries = append(table.Entries, makeFullTable(requesttable.MaxEntryCount, serverTime).Entries...)
-	table.EvictEntries(serverTime, requesttable.MaxEntryCount)
+	table.Entries = append(table.Entries, makeFullTable(requesttable.MaxEntryCount).Entries...)
+	table.EvictEntries(requesttable.MaxEntryCount)
 	if _, hasTag := runTaggedWrite(t, table, 0); !hasTag {
 		t.Errorf("the tag is lost after %d later writes", requesttable.MaxEntryCount)
 	}
@@ -51,8 +51,8 @@ func TestTagOutlastsTheEvictionOfItsEntry(t *testing.T) {
 
 func TestFullTableRefusesATaggedRequest(t *testing.T) {
 	env := &scriptedEnvironment{stores: []bool{true}}
-	env.addPrepare(3, true, makeState(makeETag(2), 2, makeFullTable(4, serverTime)))
-	request := Request{Tag: requestTag, ReportTag: func(bool) {}, TableCapacity: requesttable.Capacity{EntryCount: 4, RetainedCount: 4}}
+	env.addPrepare(3, true, makeState(makeETag(2), 2, makeFullTable(4)))
+	request := Request{Tag: requestTag, ReportTag: func(bool) {}, TableCapacity: makeCapacity(4, 4)}
 	if _, err := env.runWrite(request); !errors.Is(err, ErrTableFull) {
 		t.Errorf("Write returned %v, expected %v", err, ErrTableFull)
 	}

@@ -21,6 +21,7 @@ const requestID = 42
 // scriptedEnvironment answers each step with the next function of its kind, and times out if there is none.
 type scriptedEnvironment struct {
 	clockOffset time.Duration
+	heldSerial  uint64
 
 	prepares      []func() register.PrepareResult
 	reads         []func() register.ReadResult
@@ -55,6 +56,7 @@ func (e *scriptedEnvironment) Prepare(_ wire.RecordID, options register.PrepareO
 	result.MaxStoredBytes = math.MaxInt
 	result.Clocks = makeClocks(0)
 	result.VouchCount = 3
+	result.HeldSerial = e.heldSerial
 	result.Base.Epoch = max(result.Base.Epoch, 1)
 	return result, nil
 }
@@ -140,7 +142,7 @@ func TestEditTakesOnePrepareAndOneStore(t *testing.T) {
 }
 
 func TestRepeatedRequestReturnsItsEntry(t *testing.T) {
-	entry := requesttable.NewEntry(requestID, time.Time{}, requesttable.Applied, makeETag(2))
+	entry := requesttable.NewEntry(requestID, 0, requesttable.Applied, makeETag(2))
 	for _, isStable := range []bool{true, false} {
 		env := &scriptedEnvironment{stores: []bool{true}}
 		env.addPrepare(4, isStable, makeState(makeETag(3), 3, requesttable.Table{Entries: []requesttable.Entry{entry}}))
@@ -297,7 +299,7 @@ func TestNewGenerationEndsOnlyACallThatHasProposed(t *testing.T) {
 }
 
 func TestETagThatARecoveryMayHaveLostIsNoConflict(t *testing.T) {
-	recorded := requesttable.NewEntry(1, time.Time{}, requesttable.Applied, makeETag(3))
+	recorded := requesttable.NewEntry(1, 0, requesttable.Applied, makeETag(3))
 	state := makeState(makeETag(5), 5, requesttable.Table{Horizon: makeETag(2).Position(), Entries: []requesttable.Entry{recorded}})()
 	state.Epoch, state.Generation = 2, 2
 	for counter, isUnknown := range map[uint64]bool{3: false, 4: true, 7: true} {

@@ -3,7 +3,6 @@ package register
 import (
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -24,7 +23,7 @@ type PrepareOptions struct {
 	StoredBytes int
 	// IsBlind marks the Prepares of an unconditional write.
 	IsBlind bool
-	// AsksClocks requests PrepareResult.Clocks.
+	// AsksClocks requests PrepareResult.Clocks and HeldSerial.
 	AsksClocks bool
 	// IsPruned says that a read has just completed, so the result never has NeedsPruning.
 	IsPruned bool
@@ -72,8 +71,8 @@ type PrepareResult struct {
 	Committed wire.Position
 	// Clocks has each member's reading during the Prepare, which is zero if it has sent none.
 	Clocks []wire.Clocks
-	// EarlyMembers have sent their Clocks without having committed Base, and so perhaps before it was written.
-	EarlyMembers quorum.Set
+	// HeldSerial is the (b+1)th highest wire.Reply.HeldSerial. Here wire.WholeTableHeld stands for the table of Base.
+	HeldSerial uint64
 	// VouchCount is b+1.
 	VouchCount int
 }

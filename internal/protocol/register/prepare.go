@@ -144,6 +144,7 @@ func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	request.Minimum = p.minimum
 	request.TicketID = p.options.TicketID
 	request.AsksClocks = p.options.AsksClocks
+	request.AsksHeldSerial = p.options.AsksClocks
 	request.AsksLoad = r.group.Plan.WriteRoundTrip != 0
 	request.IsWriteBack = !p.requiredBase.IsZero() // An empty ballot must fit wherever a write-back would.
 	request.MinTurn = p.options.MinTurn

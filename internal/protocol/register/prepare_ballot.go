@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -25,6 +26,7 @@ type memberSummary struct {
 	maxStoredBytes int
 	writeRate      uint64
 	clocks         wire.Clocks
+	heldSerial     uint64
 }
 
 func (p *Prepare) hasBallot() bool { return !p.ballot.IsZero() }
@@ -68,7 +70,7 @@ func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
 		p.withReaders.Add(member)
 	}
 	p.summaries[member] = memberSummary{
-		reply.Counter, reply.PendingCount, reply.Committed, math.MaxInt, reply.WriteRate, reply.Clocks,
+		reply.Counter, reply.PendingCount, reply.Committed, math.MaxInt, reply.WriteRate, reply.Clocks, reply.HeldSerial,
 	}
 	if reply.RefusedValueBytes != 0 {
 		p.summaries[member].maxStoredBytes = int(reply.RefusedValueBytes) - 1
@@ -196,6 +198,15 @@ func (p *Prepare) needsPruning() bool {
 	return overloadedCount >= p.pages.thresholds.Vouch && !p.options.IsPruned
 }
 
+func (p *Prepare) voteOnHeldSerial(baseDigest wire.TableDigest) uint64 {
+	reports := make([]requesttable.HeldReport, 0, inlineMemberCount)
+	for member := range p.answered.All {
+		summary := &p.summaries[member]
+		reports = append(reports, requesttable.HeldReport{Serial: summary.heldSerial, Committed: summary.committed.TableDigest})
+	}
+	return requesttable.VoteOnHeldSerial(reports, baseDigest, p.pages.thresholds.Vouch)
+}
+
 // addSummary sets the fields of result that derive from the members' summaries.
 func (p *Prepare) addSummary(result *PrepareResult) {
 	result.Counter = p.selectCounter()
@@ -211,10 +222,8 @@ func (p *Prepare) addSummary(result *PrepareResult) {
 		result.Clocks = make([]wire.Clocks, len(p.summaries))
 		for member := range p.answered.All {
 			result.Clocks[member] = p.summaries[member].clocks
-			if p.summaries[member].committed.Less(result.Base.Version) {
-				result.EarlyMembers.Add(member)
-			}
 		}
+		result.HeldSerial = p.voteOnHeldSerial(result.Base.Version.TableDigest)
 	}
 	if index := len(sizes) - p.pages.thresholds.WriteQuorum; index >= 0 {
 		slices.Sort(sizes)

@@ -117,7 +117,6 @@ func (p *Prepare) confirmBase(base *candidate) (isWaiting bool) {
 
 func (p *Prepare) finishWithBase(base *candidate) {
 	r := &p.pages
-	r.cacheTable(base)
 	p.finish(PrepareResult{
 		IsPromised:   true,
 		Ballot:       p.ballot,

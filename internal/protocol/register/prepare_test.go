@@ -192,15 +192,21 @@ func TestPrepareThatHasALargeTableRetriesWithoutIt(t *testing.T) {
 	}
 }
 
-// s4core-1
-func TestMembersThatHaveNotCommittedTheBaseAreEarly(t *testing.T) {
-	f, prepare := startPrepare(t, PrepareOptions{AsksClocks: true})
+func TestOnlyVouchedReportsExpireRequests(t *testing.T) {
 	earlier, base := makeEdit(1, 1), makeEdit(2, 2)
-	f.answer(wire.KindPrepare, makePromise(4, earlier), 5, 6)
-	f.answer(wire.KindPrepare, makePromise(4, base), 0, 1, 2, 3, 4, 7, 8)
+	earlier.TableDigest[0]++
+	f, prepare := startPrepare(t, PrepareOptions{AsksClocks: true})
+	answer := func(committed wire.Version, heldSerial uint64, members ...int) {
+		reply := makePromise(4, committed)
+		reply.HeldSerial = heldSerial
+		f.answer(wire.KindPrepare, reply, members...)
+	}
+	answer(earlier, wire.WholeTableHeld, 5, 6) // That is not the table of the base.
+	answer(base, wire.WholeTableHeld, 0, 1)
+	answer(base, 7, 2)
+	answer(base, 6, 3, 4, 7, 8)
 	f.checkDone(true)
-	const expected = quorum.Set(1<<5 | 1<<6)
-	if result := prepare.Result(); result.Base.Version != base || result.EarlyMembers != expected {
-		t.Errorf("the base is %v and the early members are %b, expected %v and %b", result.Base.Version, result.EarlyMembers, base, expected)
+	if result := prepare.Result(); result.Base.Version != base || result.HeldSerial != 7 {
+		t.Errorf("the base is %v and HeldSerial is %d, expected %v and 7", result.Base.Version, result.HeldSerial, base)
 	}
 }

@@ -46,7 +46,7 @@ func (r *Read) fetchTable(c *candidate) {
 	providerCount -= (c.requested.table & r.findUnanswered()).Len()
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
-	r.requestTable(wire.TableAny)
+	request.TableChoice = wire.TableAny
 	for member := range r.selectMembers(c.vouchers&^c.requested.table, providerCount).All {
 		c.requested.table.Add(member)
 		r.send(sentRequest{member: member})
@@ -58,19 +58,17 @@ func (r *Read) addTable(reply *wire.Reply) {
 	if len(reply.Table) == 0 {
 		return
 	}
-	received := r.expandTable(reply)
-	digest := wire.ComputeTableDigest(received)
+	digest := wire.ComputeTableDigest(reply.Table)
 	var table []byte
 	assignTable := func(version *wire.Version) {
 		if version.TableDigest != digest {
 			return
 		}
-		if c := r.getCandidate(version); c.table == nil && (table != nil || r.admitContent(c, len(received))) {
+		if c := r.getCandidate(version); c.table == nil && (table != nil || r.admitContent(c, len(reply.Table))) {
 			if table == nil {
-				table = bytes.Clone(received)
+				table = bytes.Clone(reply.Table)
 			}
 			c.table = table
-			r.cacheTable(c)
 		}
 	}
 	assignTable(&reply.Committed)

@@ -91,7 +91,7 @@ func (r *Read) sendWithValue(member int, value valueRequest) bool {
 	if value == smallValue && r.isHedged && r.countAllowedProviders() <= 0 {
 		value = noValue
 	}
-	r.requestTable(r.chooseTableRequest(value))
+	r.request.TableChoice = r.chooseTableRequest(value)
 	if r.omitsValue && r.writeBack == nil {
 		value = noValue
 	}

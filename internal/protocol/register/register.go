@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
-	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/util/sentinel"
 )
@@ -66,10 +65,9 @@ type Group struct {
 	Thresholds  quorum.Thresholds
 	Plan        Plan
 	Sender      Sender
-	Inspections InspectionCache     // may be nil
-	Tables      *requesttable.Cache // may be nil
-	Erasures    ErasureVerifier     // nil proves no erasure
-	Memory      UnvouchedMemory     // nil sets no limit
+	Inspections InspectionCache // may be nil
+	Erasures    ErasureVerifier // nil proves no erasure
+	Memory      UnvouchedMemory // nil sets no limit
 	// Deadline, unless 0, is when the driver gives up. It only limits optional waits.
 	Deadline time.Duration
 	// Seed determines the jitter of retries.

@@ -25,6 +25,7 @@ type maintenance struct {
 	observedSyncCount uint64
 	compactionQueue   []storage.Entry
 	nextFileCheckAt   time.Duration
+	nextIndexTrimAt   time.Duration
 	nextReadRetryAt   time.Duration
 }
 
@@ -60,6 +61,7 @@ func (r *Replica) Maintain(now time.Duration) error {
 	r.retention.expireVersions(now)
 	r.subscriptions.expire(now)
 	r.turns.Expire(now)
+	r.trimChunkIndex(now)
 	// Commits reach the disk with the next Store's fsync, or here if no Store came.
 	if r.syncCount.Load() == m.observedSyncCount {
 		if err := r.Sync(now); err != nil {

@@ -84,6 +84,9 @@ func (r *Replica) makePromise(
 		return selected, status
 	}
 	reply.HasPage = request.Kind == wire.KindQuery
+	if request.AsksHeldSerial && committed.version.HasTable() {
+		reply.HeldSerial = p.heldSerials.GetHeldSerial(request.Record, r.options.GetUptime(), r.options.RequestRetention)
+	}
 	return fillPage(reply, request, committed, pending, viewOfWriter), status
 }
 

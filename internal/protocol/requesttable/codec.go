@@ -5,13 +5,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// formatNumber is the first byte of an encoded table. docs/conditional-writes.md has the layout.
-const formatNumber = 1
+// The first byte of an encoded table is one of these. docs/conditional-writes.md has the layout.
+const (
+	firstFormat  = 1
+	secondFormat = 2
+)
 
 // minEntryBytes is the size of an ID and two varints.
 const minEntryBytes = 10
@@ -35,22 +39,49 @@ const (
 
 // Encode returns the stored form of t, which is empty for the zero Table.
 func (t *Table) Encode() []byte {
-	if len(t.Entries)+len(t.Evicted) == 0 && t.Horizon == (wire.Position{}) && t.LastConditional == (wire.Position{}) {
+	hasPositions := t.Horizon != wire.Position{} || t.LastConditional != wire.Position{}
+	if len(t.Entries)+len(t.Evicted)+len(t.Chains) == 0 && !hasPositions {
 		return nil
 	}
-	if t.Stamp.offsetSeconds != 0 && t.needsStamp() {
-		t = new(t.addOffset())
+	encoded := make([]byte, 0, t.estimateEncodedBytes())
+	previous := Entry{}
+	if t.IsFirstFormat {
+		encoded = t.appendPositions(append(encoded, firstFormat))
+		encoded = appendEvicted(encoded, t.listGroupsWithStamp())
+	} else {
+		encoded = appendUvarints(append(encoded, secondFormat), t.Serial, t.Serial-t.ExpiredSerial)
+		encoded = t.appendChains(t.appendPositions(encoded))
+		encoded = appendEvicted(encoded, t.Evicted)
+		previous.Serial = t.Serial
 	}
-	encoded := append(make([]byte, 0, t.estimateEncodedBytes()), formatNumber)
-	for _, position := range []wire.Position{t.Horizon, t.RefusalHorizon, t.LastConditional} {
-		encoded = binary.AppendUvarint(encoded, position.Counter)
-		encoded = binary.AppendUvarint(encoded, position.Sequence)
-	}
-	encoded = appendEvicted(encoded, t.listEncodedGroups())
-	previous := &Entry{}
 	for index := range t.Entries {
-		encoded = appendEntry(encoded, previous, &t.Entries[index])
-		previous = &t.Entries[index]
+		encoded = appendEntry(encoded, &previous, &t.Entries[index])
+		previous = t.Entries[index]
+	}
+	return encoded
+}
+
+func appendUvarints(encoded []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		encoded = binary.AppendUvarint(encoded, number)
+	}
+	return encoded
+}
+
+func (t *Table) appendPositions(encoded []byte) []byte {
+	for _, position := range []wire.Position{t.Horizon, t.RefusalHorizon, t.LastConditional} {
+		encoded = appendUvarints(encoded, position.Counter, position.Sequence)
+	}
+	return encoded
+}
+
+func (t *Table) appendChains(encoded []byte) []byte {
+	encoded = binary.AppendUvarint(encoded, uint64(len(t.Chains)))
+	for _, chain := range t.Chains {
+		encoded = appendUvarints(encoded, uint64(chain.Slot), uint64(chain.ChunkCount), uint64(chain.RequestCount))
+		encoded = appendUvarints(encoded, t.Serial-chain.FirstSerial, t.Serial-chain.LastSerial)
+		encoded = appendUvarints(encoded, chain.Position.Counter, chain.Position.Sequence)
+		encoded = append(encoded, chain.Digest[:]...)
 	}
 	return encoded
 }
@@ -58,9 +89,7 @@ func (t *Table) Encode() []byte {
 func appendEvicted(encoded []byte, evicted EvictedRequests) []byte {
 	encoded = binary.AppendUvarint(encoded, uint64(len(evicted)))
 	for _, group := range evicted {
-		encoded = binary.AppendUvarint(encoded, uint64(group.unixSeconds))
-		encoded = binary.AppendUvarint(encoded, uint64(group.outcome))
-		encoded = binary.AppendUvarint(encoded, uint64(group.countIDs()))
+		encoded = appendUvarints(encoded, group.serial, uint64(group.outcome), uint64(group.countIDs()))
 		encoded = append(encoded, group.ids...)
 	}
 	return encoded
@@ -68,8 +97,8 @@ func appendEvicted(encoded []byte, evicted EvictedRequests) []byte {
 
 // estimateEncodedBytes is at least the encoded size, unless most entries begin a chain.
 func (t *Table) estimateEncodedBytes() int {
-	const headerBytes, entryBytes = 168, 20
-	byteCount := headerBytes + entryBytes*len(t.Entries)
+	const headerBytes, entryBytes, chainBytes = 64, 20, 40
+	byteCount := headerBytes + entryBytes*len(t.Entries) + chainBytes*len(t.Chains) + len(t.stamp.ids)
 	for _, group := range t.Evicted {
 		byteCount += groupHeaderSlotCount*idBytes + len(group.ids)
 	}
@@ -80,7 +109,7 @@ func appendEntry(encoded []byte, previous, entry *Entry) []byte {
 	etag := &entry.ETag
 	form := selectForm(&previous.ETag, etag)
 	encoded = binary.BigEndian.AppendUint64(encoded, entry.ID)
-	encoded = binary.AppendVarint(encoded, int64(int32(entry.UnixSeconds-previous.UnixSeconds)))
+	encoded = binary.AppendVarint(encoded, int64(entry.Serial-previous.Serial))
 	code := uint64(entry.Outcome)<<outcomeShift | form
 	if entry.IsAnchored {
 		code |= anchoredFlag
@@ -125,14 +154,21 @@ func Decode(encoded []byte) (Table, error) {
 	if len(encoded) == 0 {
 		return table, nil
 	}
-	if encoded[0] != formatNumber {
-		return Table{}, fmt.Errorf("%w: format number is %d, expected %d", ErrMalformed, encoded[0], formatNumber)
-	}
 	d := decoder{remaining: encoded[1:]}
-	d.readPositions(&table)
+	switch encoded[0] {
+	case firstFormat:
+		d.readPositions(&table)
+	case secondFormat:
+		table.Serial = d.readUvarint()
+		table.ExpiredSerial = table.Serial - d.readUvarint()
+		d.readPositions(&table)
+		d.readChains(&table)
+	default:
+		return Table{}, fmt.Errorf("%w: format number is %d, expected at most %d", ErrMalformed, encoded[0], secondFormat)
+	}
 	d.readGroups(&table)
 	table.Entries = slices.Grow(table.Entries, min(len(d.remaining)/minEntryBytes, MaxEntryCount))
-	var entry Entry
+	entry := Entry{Serial: table.Serial}
 	for len(d.remaining) > 0 && len(table.Entries) < MaxEntryCount {
 		entry = d.readEntry(entry)
 		table.Entries = append(table.Entries, entry)
@@ -143,11 +179,8 @@ func Decode(encoded []byte) (Table, error) {
 	if len(d.remaining) > 0 {
 		return Table{}, fmt.Errorf("%w: it has more than %d entries", ErrMalformed, MaxEntryCount)
 	}
-	if table.Stamp.lastEntryTag == table.computeLastEntryTag() {
-		table.Stamp.lastEntryTag = 0
-	}
-	if table.Stamp.offsetSeconds != 0 {
-		table.addToCoveredTimes(-table.Stamp.offsetSeconds)
+	if encoded[0] == firstFormat {
+		table.convertTimesToSerials()
 	}
 	return table, nil
 }
@@ -165,10 +198,35 @@ func (d *decoder) readPositions(table *Table) {
 	}
 }
 
+func (d *decoder) readChains(table *Table) {
+	for range d.readNumber(wire.MaxChainCount) {
+		var chain Chain
+		chain.Slot = uint8(d.readNumber(wire.MaxChainCount - 1))
+		chain.ChunkCount = uint16(d.readNumber(wire.MaxChainChunkCount))
+		chain.RequestCount = d.readNumber(math.MaxInt32)
+		chain.FirstSerial = table.Serial - d.readUvarint()
+		chain.LastSerial = table.Serial - d.readUvarint()
+		chain.Position.Counter = d.readUvarint()
+		chain.Position.Sequence = d.readUvarint()
+		copy(chain.Digest[:], d.readBytes(uint64(len(chain.Digest))))
+		table.Chains = append(table.Chains, chain)
+	}
+}
+
+// readNumber fails if the number exceeds maxNumber.
+func (d *decoder) readNumber(maxNumber uint64) int {
+	number := d.readUvarint()
+	if number > maxNumber {
+		d.recordFailure()
+		return 0
+	}
+	return int(number)
+}
+
 func (d *decoder) readGroups(table *Table) {
 	for count := d.readUvarint(); count > 0 && !d.hasFailed; count-- {
 		if group := d.readGroup(); group.outcome == stampOutcome {
-			table.Stamp = decodeStamp(group)
+			table.stamp = group
 		} else {
 			table.Evicted = append(table.Evicted, group)
 		}
@@ -176,7 +234,7 @@ func (d *decoder) readGroups(table *Table) {
 }
 
 func (d *decoder) readGroup() requestGroup {
-	group := requestGroup{unixSeconds: uint32(d.readUvarint())}
+	group := requestGroup{serial: d.readUvarint()}
 	group.outcome = Outcome(d.readUvarint())
 	group.ids = d.readBytes(min(d.readUvarint(), wire.MaxTableBytes) * idBytes)
 	return group
@@ -195,7 +253,7 @@ func (d *decoder) readBytes(byteCount uint64) []byte {
 
 func (d *decoder) readEntry(previous Entry) Entry {
 	entry := Entry{ID: d.readUint64(), ETag: previous.ETag}
-	entry.UnixSeconds = previous.UnixSeconds + uint32(d.readVarint())
+	entry.Serial = previous.Serial + uint64(d.readVarint())
 	code := d.readUvarint()
 	entry.Outcome = Outcome(code >> outcomeShift)
 	entry.IsAnchored = code&anchoredFlag != 0

@@ -5,13 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
-	"time"
 )
 
 const (
 	idBytes = 8
-	// groupSeconds is the precision of an evicted request's time. It is a power of two.
-	groupSeconds = 32
 	// groupHeaderSlotCount is the size of an encoded group's other fields, in IDs, rounded up.
 	groupHeaderSlotCount = 2
 	// wildcardID stands for requests whose IDs are lost, and matches every ID. No request has it.
@@ -24,14 +21,16 @@ type EvictedRequests []requestGroup
 
 // requestGroup holds the requests that have one outcome and expire together.
 type requestGroup struct {
-	unixSeconds uint32 // at or after the time of each request
-	outcome     Outcome
-	ids         []byte // big-endian, in ascending order
+	serial  uint64 // at least that of each request
+	outcome Outcome
+	ids     []byte // big-endian, in ascending order
 }
 
 func (g *requestGroup) countIDs() int { return len(g.ids) / idBytes }
 
 func (g *requestGroup) getID(index int) uint64 { return binary.BigEndian.Uint64(g.ids[index*idBytes:]) }
+
+func (g *requestGroup) hasWildcard() bool { return g.getID(0) == wildcardID }
 
 func (g *requestGroup) searchID(id uint64) (index int, isFound bool) {
 	return sort.Find(g.countIDs(), func(index int) int { return cmp.Compare(id, g.getID(index)) })
@@ -39,30 +38,26 @@ func (g *requestGroup) searchID(id uint64) (index int, isFound bool) {
 
 // AddEntry keeps the ID and outcome of entry until it expires.
 func (e *EvictedRequests) AddEntry(entry *Entry) {
-	unixSeconds := entry.UnixSeconds | (groupSeconds - 1)
 	groupIndex := slices.IndexFunc(*e, func(group requestGroup) bool {
-		return group.unixSeconds == unixSeconds && group.outcome == entry.Outcome
+		return group.serial == entry.Serial && group.outcome == entry.Outcome
 	})
 	if groupIndex < 0 {
 		groupIndex = len(*e)
-		*e = append(*e, requestGroup{unixSeconds: unixSeconds, outcome: entry.Outcome})
+		*e = append(*e, requestGroup{serial: entry.Serial, outcome: entry.Outcome})
 	}
 	group := &(*e)[groupIndex]
 	index, _ := group.searchID(entry.ID)
 	group.ids = slices.Insert(group.ids, index*idBytes, binary.BigEndian.AppendUint64(nil, entry.ID)...)
 }
 
-// FindOutcome ignores the requests that have expired at now.
-func (e *EvictedRequests) FindOutcome(id uint64, now time.Time) (outcome Outcome, isFound bool) {
+// FindOutcome finds every ID, with the outcome Unknown, while e has the wildcard.
+func (e *EvictedRequests) FindOutcome(id uint64) (outcome Outcome, isFound bool) {
 	hasWildcard := false
 	for _, group := range *e {
-		if isExpired(group.unixSeconds, now) {
-			continue
-		}
 		if _, isFound := group.searchID(id); isFound {
 			return group.outcome, true
 		}
-		hasWildcard = hasWildcard || group.getID(0) == wildcardID
+		hasWildcard = hasWildcard || group.hasWildcard()
 	}
 	return Unknown, hasWildcard
 }
@@ -71,63 +66,48 @@ func (e *EvictedRequests) FindOutcome(id uint64, now time.Time) (outcome Outcome
 func (e *EvictedRequests) ListEntries() (entries []Entry) {
 	for _, group := range *e {
 		for index := range group.countIDs() {
-			entries = append(entries, Entry{ID: group.getID(index), UnixSeconds: group.unixSeconds, Outcome: group.outcome})
+			entries = append(entries, Entry{ID: group.getID(index), Serial: group.serial, Outcome: group.outcome})
 		}
 	}
 	return entries
 }
 
-// MergeEntries adds those of entries that need retention at now. An ID that occurs twice keeps its first outcome and
-// its latest time. If the result exceeds MaxRetainedCount, every ID has the outcome Unknown for one Retention instead.
-func (e *EvictedRequests) MergeEntries(entries []Entry, now time.Time) {
+// MergeEntries adds those of entries that e lacks, with serial. An ID that occurs twice keeps its first outcome.
+// If the result exceeds MaxRetainedCount, the wildcard replaces all requests.
+func (e *EvictedRequests) MergeEntries(entries []Entry, serial uint64) {
 	if len(entries) == 0 {
 		return
 	}
-	entries = slices.DeleteFunc(slices.Concat(e.ListEntries(), entries), func(entry Entry) bool { return !entry.needsRetention(now) })
+	existing := e.ListEntries()
+	entries = slices.Concat(existing, entries)
+	for index := len(existing); index < len(entries); index++ {
+		entries[index].Serial = serial
+	}
 	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.ID, b.ID) })
 	*e = nil
 	for addedCount := 1; len(entries) > 0; addedCount++ {
-		merged, minAge := entries[0], Retention
+		merged := entries[0]
 		for ; len(entries) > 0 && entries[0].ID == merged.ID; entries = entries[1:] {
-			minAge = min(minAge, computeAge(entries[0].UnixSeconds, now))
+			merged.Serial = max(merged.Serial, entries[0].Serial)
 		}
-		// A forged time in the future must not occupy the table for longer than Retention.
-		merged.UnixSeconds = uint32(now.Add(-max(minAge, 0)).Unix())
 		e.AddEntry(&merged)
 		if addedCount+groupHeaderSlotCount*len(*e) > MaxRetainedCount {
 			*e = nil
-			e.AddEntry(&Entry{ID: wildcardID, UnixSeconds: uint32(now.Unix()), Outcome: Unknown})
+			e.AddWildcard(serial)
 			return
 		}
 	}
 }
 
-// MergeAtLatestTime is MergeEntries for a caller that knows only a time earliestNow that has passed. It gives all
-// entries that need retention then the latest of their times, which the next writer lowers if it is forged.
-func (e *EvictedRequests) MergeAtLatestTime(entries []Entry, earliestNow time.Time) {
-	entries = slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !entry.needsRetention(earliestNow) })
-	latest := earliestNow
-	for _, entry := range entries {
-		if at := earliestNow.Add(min(-computeAge(entry.UnixSeconds, earliestNow), maxLeadSeconds*time.Second)); at.After(latest) {
-			latest = at
-		}
-	}
-	for index := range entries {
-		entries[index].UnixSeconds = uint32(latest.Unix())
-	}
-	e.MergeEntries(entries, latest)
+// AddWildcard gives every unanchored request without an entry the outcome Unknown, until serial expires.
+func (e *EvictedRequests) AddWildcard(serial uint64) {
+	e.AddEntry(&Entry{ID: wildcardID, Serial: serial, Outcome: Unknown})
 }
 
-// countSlots returns the encoded size of the groups that have not expired at now, in IDs.
-func (e *EvictedRequests) countSlots(now time.Time) (count int) {
+// countSlots returns the encoded size of e in IDs, so that MaxRetainedCount bounds the size of a table.
+func (e *EvictedRequests) countSlots() (count int) {
 	for _, group := range *e {
-		if !isExpired(group.unixSeconds, now) {
-			count += groupHeaderSlotCount + group.countIDs()
-		}
+		count += groupHeaderSlotCount + group.countIDs()
 	}
 	return count
-}
-
-func (e *EvictedRequests) removeExpired(now time.Time) {
-	*e = slices.DeleteFunc(*e, func(group requestGroup) bool { return isExpired(group.unixSeconds, now) })
 }

@@ -2,7 +2,6 @@ package requesttable
 
 import (
 	"testing"
-	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -10,7 +9,6 @@ import (
 // 0.6 core-9
 func TestRefusalsDoNotEvictTheLastWrites(t *testing.T) {
 	var table Table
-	now := time.Unix(1000, 0)
 	const writeCount = MinEntryCount + 1
 	for id := range uint64(writeCount + 2*MaxEntryCount) {
 		outcome := Applied
@@ -18,10 +16,11 @@ func TestRefusalsDoNotEvictTheLastWrites(t *testing.T) {
 			outcome = NewRefusal(1)
 		}
 		if id == writeCount {
-			now = now.Add(2 * Retention)
+			table.ExpireRequests(wire.WholeTableHeld)
 		}
-		table.Entries = append(table.Entries, NewEntry(id+1, now, outcome, wire.Version{Counter: 1 + min(id, writeCount-1)}))
-		table.EvictEntries(now, MaxEntryCount)
+		table.Serial++
+		table.Entries = append(table.Entries, NewEntry(id+1, table.Serial, outcome, wire.Version{Counter: 1 + min(id, writeCount-1)}))
+		table.EvictEntries(MaxEntryCount)
 	}
 	for id := range uint64(writeCount) {
 		if _, isFound := table.FindEntry(id + 1); isFound != (id > 0) {

@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// Retention is the age above which a writer evicts an entry.
+	// Retention is the time for which b+1 members must have held a request before it expires.
 	Retention = 15 * time.Minute
 	// MinEntryCount entries, and as many writes, are kept whatever their age.
 	MinEntryCount = 4
 	// MaxEntryCount is the most entries in a table.
 	MaxEntryCount = 1024
-	// MaxRetainedCount is the most requests that a record must recognize by their IDs alone.
+	// MaxRetainedCount is the most unanchored requests in a table, without those in its chunks.
 	MaxRetainedCount = 1 << 17
 	// digestPrefixBytes is the part of a digest that the text of an ETag shows.
 	digestPrefixBytes = 8
@@ -56,19 +56,19 @@ func (o Outcome) IsSuccess() bool { return o == Applied || o == Replaced }
 // Entry is the result of one request.
 type Entry struct {
 	ID uint64
-	// UnixSeconds is the members' time when a writer added the entry. It affects only eviction.
-	UnixSeconds uint32
-	Outcome     Outcome
+	// Serial is that of the first table that has had the entry. It affects only expiry.
+	Serial  uint64
+	Outcome Outcome
 	// ETag is the record's after the request, with only the first 8 bytes of its digest.
 	ETag wire.Version
 	// IsAnchored means that the horizon stops every copy of the request once the entry is evicted.
-	// Any other entry moves to Table.Evicted.
+	// Any other entry moves to a chunk, or to Table.Evicted.
 	IsAnchored bool
 }
 
 // NewEntry returns the entry of a request that left the record at etag.
-func NewEntry(id uint64, now time.Time, outcome Outcome, etag wire.Version) Entry {
-	return Entry{ID: id, UnixSeconds: uint32(now.Unix()), Outcome: outcome, ETag: TruncateETag(etag)}
+func NewEntry(id, serial uint64, outcome Outcome, etag wire.Version) Entry {
+	return Entry{ID: id, Serial: serial, Outcome: outcome, ETag: TruncateETag(etag)}
 }
 
 // TruncateETag returns the part of version that an entry keeps, and that the text of an ETag shows.
@@ -90,8 +90,16 @@ type Table struct {
 	RefusalHorizon wire.Position
 	// LastConditional is the position of the last conditional write that changed the value.
 	LastConditional wire.Position
-	// Stamp relates the times of Entries and Evicted to the members' uptimes.
-	Stamp Stamp
+	// Serial rises with each version that adds requests. Those up to ExpiredSerial have expired.
+	Serial, ExpiredSerial uint64
+	// Chains have the unanchored requests that have moved to chunks, from the oldest to the newest.
+	Chains []Chain
+	// IsFirstFormat means that programs of release 0.7.0 can read the table (first_format.go).
+	IsFirstFormat bool
+
+	expiredSlots uint64                     // has a bit for each chain that the stored table still names
+	stamp        requestGroup               // see stampOutcome
+	chunkResults map[wire.ChunkQuery]*Entry // nil for a query that no chunk matches
 }
 
 // FindEntry returns the entry that has id.
@@ -106,52 +114,47 @@ func (t *Table) FindEntry(id uint64) (entry Entry, isFound bool) {
 // Capacity bounds a table. Only tests and the simulator use less than DefaultCapacity.
 type Capacity struct {
 	EntryCount, RetainedCount int
+	// ChunkRequestCount unanchored entries fill a chunk, and ChainRequestCount fill a chain.
+	ChunkRequestCount, ChainRequestCount int
 }
 
 // DefaultCapacity is that of the stored format.
-var DefaultCapacity = Capacity{EntryCount: MaxEntryCount, RetainedCount: MaxRetainedCount}
-
-// computeAge is correct across the wrap of unixSeconds, and negative for a time in the future.
-func computeAge(unixSeconds uint32, now time.Time) time.Duration {
-	return time.Duration(int32(uint32(now.Unix())-unixSeconds)) * time.Second
+var DefaultCapacity = Capacity{
+	EntryCount: MaxEntryCount, RetainedCount: MaxRetainedCount, ChunkRequestCount: 128, ChainRequestCount: 1 << 15,
 }
 
-func isExpired(unixSeconds uint32, now time.Time) bool {
-	return computeAge(unixSeconds, now) > Retention+expiryMargin
+func (t *Table) needsRetention(entry *Entry) bool {
+	return !entry.IsAnchored && !t.isExpired(entry.Serial)
 }
 
-func (e *Entry) needsRetention(now time.Time) bool {
-	return !e.IsAnchored && !isExpired(e.UnixSeconds, now)
-}
-
-// CountRetainedRequests returns the number of requests that t must still recognize at now.
-// It adds a few for each group of t.Evicted, so that MaxRetainedCount bounds the encoded size.
-func (t *Table) CountRetainedRequests(now time.Time) int {
-	count := t.Evicted.countSlots(now)
+// CountFreeRequests returns the number of further unanchored requests that t can retain.
+func (t *Table) CountFreeRequests(capacity Capacity) int {
+	if _, hasSpace := t.selectChain(capacity); !hasSpace {
+		return 0
+	}
+	count := t.Evicted.countSlots()
 	for index := range t.Entries {
-		if t.Entries[index].needsRetention(now) {
+		if t.needsRetention(&t.Entries[index]) {
 			count++
 		}
 	}
-	return count
+	return capacity.RetainedCount - count
 }
 
-// EvictEntries removes the oldest entries while they exceed Retention or maxCount, and raises the horizon.
-// It also removes the expired fingerprints.
-func (t *Table) EvictEntries(now time.Time, maxCount int) {
-	t.Evicted.removeExpired(now)
+// EvictEntries removes the oldest entries while they have expired or exceed maxCount, and raises the horizon.
+func (t *Table) EvictEntries(maxCount int) {
 	var keptWrites []Entry
 	firstKeptWrite := t.findLastWrites(min(MinEntryCount, maxCount/2))
 	for index := 0; len(t.Entries) > min(MinEntryCount, maxCount-len(keptWrites)); index++ {
 		oldest := t.Entries[0]
-		if !isExpired(oldest.UnixSeconds, now) && len(keptWrites)+len(t.Entries) <= maxCount {
+		if !t.isExpired(oldest.Serial) && len(keptWrites)+len(t.Entries) <= maxCount {
 			break
 		}
 		t.Entries = t.Entries[1:]
 		if oldest.ID == moveID || (index >= firstKeptWrite && oldest.mayBeWrite()) {
 			keptWrites = append(keptWrites, oldest)
 		} else {
-			t.recordEviction(oldest, now)
+			t.recordEviction(oldest)
 		}
 	}
 	t.Entries = slices.Insert(t.Entries, 0, keptWrites...)
@@ -169,12 +172,15 @@ func (t *Table) findLastWrites(count int) (index int) {
 	return index
 }
 
-func (t *Table) recordEviction(oldest Entry, now time.Time) {
-	if oldest.needsRetention(now) {
+func (t *Table) recordEviction(oldest Entry) {
+	if t.needsRetention(&oldest) {
+		if t.IsFirstFormat {
+			oldest.Serial |= groupSeconds - 1
+		}
 		t.Evicted.AddEntry(&oldest)
 	}
 	t.RaiseHorizon(oldest.ETag.Position())
-	isDroppedEarly := oldest.IsAnchored && !isExpired(oldest.UnixSeconds, now)
+	isDroppedEarly := oldest.IsAnchored && !t.isExpired(oldest.Serial)
 	if _, isRefusal := oldest.Outcome.RefusalCode(); isRefusal && isDroppedEarly {
 		t.RefusalHorizon = oldest.ETag.Position()
 	}

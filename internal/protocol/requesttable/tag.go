@@ -2,7 +2,8 @@ package requesttable
 
 import (
 	"slices"
-	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // A request without an ID has an entry with a random one. A tag replaces the high bits of that, so that the table
@@ -14,17 +15,15 @@ const tagMask uint64 = 1<<64 - 1<<24
 // AddTag returns randomID with tag, which must look random too. The result is not 0.
 func AddTag(randomID, tag uint64) uint64 { return max((tag&tagMask)|(randomID&^tagMask), 1) }
 
-// HasTag reports whether t has an unexpired request with tag, or may have lost one.
-func (t *Table) HasTag(tag uint64, now time.Time) bool {
-	return t.hasEvictedTag(tag, now) || slices.ContainsFunc(t.Entries, func(entry Entry) bool {
-		return entry.ID&tagMask == tag&tagMask && !t.Stamp.hasExpiredTag(entry.UnixSeconds, now)
-	})
-}
-
-func (t *Table) hasEvictedTag(tag uint64, now time.Time) bool {
-	return slices.ContainsFunc(t.Evicted, func(group requestGroup) bool {
+// HasTag reports whether t has an unexpired request with tag, or may have one.
+func (t *Table) HasTag(tag uint64) bool {
+	hasTag := func(entry Entry) bool { return entry.ID&tagMask == tag&tagMask && t.needsRetention(&entry) }
+	chunkd, isResolved := t.GetChunkResult(wire.ChunkQuery{ID: tag, IsTag: true})
+	if !isResolved || (chunkd != nil && !t.isExpired(chunkd.Serial)) {
+		return true
+	}
+	return slices.ContainsFunc(t.Entries, hasTag) || slices.ContainsFunc(t.Evicted, func(group requestGroup) bool {
 		index, _ := group.searchID(tag & tagMask)
-		isFound := index < group.countIDs() && group.getID(index)&tagMask == tag&tagMask
-		return (isFound || group.getID(0) == wildcardID) && !t.Stamp.hasExpiredTag(group.unixSeconds, now)
+		return group.hasWildcard() || (index < group.countIDs() && group.getID(index)&tagMask == tag&tagMask)
 	})
 }

@@ -1,7 +1,7 @@
 package requesttable
 
 import (
-	"time"
+	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -11,19 +11,13 @@ import (
 // maxSlotCount exceeds what correct writers store, and leaves space in wire.MaxTableBytes for any further write.
 const maxSlotCount = MaxRetainedCount + 3*MaxEntryCount
 
-// DecodeOrReplace is Decode for the table of a version at position. If no correct writer of this release can have stored
-// it, the result is a table by which the outcome of every earlier request is unknown.
-func DecodeOrReplace(encoded []byte, position wire.Position, now time.Time) (table Table, isReplaced bool) {
+// DecodeValidTable is Decode for the table of a version at position that was read in epoch.
+// It reports whether a correct writer can have stored that table. If not, the result has only its horizons at position.
+func DecodeValidTable(encoded []byte, position wire.Position, epoch uint64) (table Table, isValid bool) {
 	table, err := Decode(encoded)
-	slotCount := 0
-	for _, group := range table.Evicted {
-		slotCount += groupHeaderSlotCount + group.countIDs()
+	if err != nil || table.Evicted.countSlots() > maxSlotCount || table.exceedsPosition(position) || table.exceedsEpoch(epoch) {
+		return Table{Horizon: position, RefusalHorizon: position, LastConditional: position}, false
 	}
-	if err == nil && slotCount <= maxSlotCount && !table.exceedsPosition(position) {
-		return table, false
-	}
-	table = Table{Horizon: position, RefusalHorizon: position, LastConditional: position}
-	table.Evicted.AddEntry(&Entry{ID: wildcardID, UnixSeconds: uint32(now.Unix()), Outcome: Unknown})
 	return table, true
 }
 
@@ -34,23 +28,11 @@ func (t *Table) exceedsPosition(position wire.Position) bool {
 			return true
 		}
 	}
-	return position.Less(t.Horizon) || position.Less(t.RefusalHorizon)
+	hasHigherChain := slices.ContainsFunc(t.Chains, func(chain Chain) bool { return position.Less(chain.Position) })
+	return hasHigherChain || position.Less(t.Horizon) || position.Less(t.RefusalHorizon)
 }
 
-// LowerFutureTimes replaces each time that is more than Retention ahead by now, and reports whether there was one.
-// Such a request would otherwise occupy the table until that time.
-func (t *Table) LowerFutureTimes(now time.Time) (isLowered bool) {
-	lowerTime := func(unixSeconds *uint32, lowered uint32) {
-		if computeAge(*unixSeconds, now) < -Retention {
-			*unixSeconds = lowered
-			isLowered = true
-		}
-	}
-	for index := range t.Entries {
-		lowerTime(&t.Entries[index].UnixSeconds, uint32(now.Unix()))
-	}
-	for index := range t.Evicted {
-		lowerTime(&t.Evicted[index].unixSeconds, uint32(now.Unix())|(groupSeconds-1))
-	}
-	return isLowered
+// exceedsEpoch reports whether t has a serial that would never expire, or whose successors could overflow.
+func (t *Table) exceedsEpoch(epoch uint64) bool {
+	return t.Serial>>epochShift > epoch+1 || max(t.findHighestSerial(), t.ExpiredSerial) > t.Serial
 }

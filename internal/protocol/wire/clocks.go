@@ -9,7 +9,8 @@ type Clocks struct {
 	// close only if they are from one run of one server.
 	// It includes the forward steps of the wall clock, so it may overestimate an interval.
 	MonotonicMicro uint64
-	Uptime         Uptime
+	// Uptime serves only clients of release 0.7.0, which expire request IDs by it.
+	Uptime Uptime
 }
 
 // Uptime is the duration of one run of a server. It ignores the wall clock, so it never overestimates an interval.

@@ -24,6 +24,7 @@ const (
 	fieldIsRoutine
 	fieldAsksTermChanges
 	fieldPriority
+	fieldAsksHeldSerial
 
 	// These two share a bit that only a Store uses, which servers of earlier releases ignore in other requests.
 	fieldAsksClocks       = fieldIsReplaced
@@ -50,6 +51,7 @@ const (
 	fieldHasBacklog
 	fieldMissedWrites
 	fieldHasOutsideCopies
+	fieldHeldSerial
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -77,6 +79,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.AsksTermChanges, fieldAsksTermChanges)
 	fields.addIf(r.Priority != 0, fieldPriority)
 	fields.addIf(r.AsksClocks, fieldAsksClocks)
+	fields.addIf(r.AsksHeldSerial, fieldAsksHeldSerial)
 	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
 	fields.addIf(r.IsBlind, fieldIsBlind)
 	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
@@ -98,6 +101,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.WriteRate != 0, fieldWriteRate)
 	fields.addIf(r.HasReaders, fieldHasReaders)
 	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
+	fields.addIf(r.HeldSerial != 0, fieldHeldSerial)
 	fields.addIf(r.HasBacklog, fieldHasBacklog)
 	fields.addIf(r.HasOutsideCopies, fieldHasOutsideCopies)
 	fields.addIf(r.Kind == KindList && r.Control != nil && len(r.Control.MissedWrites) > 0, fieldMissedWrites)
@@ -162,6 +166,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.IsBlind = r.Kind == KindPrepare && fields.contains(fieldIsBlind)
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
 		r.AsksClocks = r.Kind.mayAskClocks() && fields.contains(fieldAsksClocks)
+		r.AsksHeldSerial = fields.contains(fieldAsksHeldSerial)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
 		r.AsksMissedWrites = r.Kind == KindList && fields.contains(fieldAsksMissedWrites)
 		r.IsReplaced = !r.Kind.mayAskClocks() && r.Kind != KindList && fields.contains(fieldIsReplaced)
@@ -196,6 +201,9 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	}
 	if fields.contains(fieldMissedWrites) {
 		c.codeMissedWrites(&getControl(c, &r.Control).MissedWrites)
+	}
+	if fields.contains(fieldHeldSerial) {
+		c.codeVarint(&r.HeldSerial)
 	}
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)

@@ -75,7 +75,7 @@ func (f *fixture) sendStore(writer, counter uint64, requestIDs ...uint64) wire.V
 	version := wire.Version{Counter: counter, RecordBallot: wire.RecordBallot{Term: 1, Nonce: writer}}
 	var table requesttable.Table
 	for _, id := range requestIDs {
-		table.Entries = append(table.Entries, requesttable.NewEntry(id, time.Unix(1, 0), requesttable.Replaced, version))
+		table.Entries = append(table.Entries, requesttable.NewEntry(id, 0, requesttable.Replaced, version))
 	}
 	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: version, Table: table.Encode()}, StoreAdmitted)
 	return version

@@ -1,0 +1,157 @@
+package proposer
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file loads request tables, and searches and stores their chunks (docs/conditional-writes.md, "Chunks").
+
+const (
+	// maxSearchCount SearchChunks requests precede the call's own reads of the chunks.
+	maxSearchCount = 4
+	// minSearchTimeout is the least wait for the answers to one of them.
+	minSearchTimeout = 100 * time.Millisecond
+)
+
+// heldVote is the register.PrepareResult.HeldSerial that applies to the table of base.
+type heldVote struct {
+	base   wire.Version
+	serial uint64
+}
+
+// loadTable returns the table of current without its expired requests. If no correct writer can have
+// stored that, it returns a table by which the outcome of every earlier request is unknown.
+func (c *call) loadTable(current register.ReadResult) (table requesttable.Table, isValid bool) {
+	table, isValid = requesttable.DecodeValidTable(current.Table, current.Version.Position(), c.getEpoch(current))
+	if !isValid {
+		c.advanceSerial(&table, current)
+		table.Evicted.AddWildcard(table.Serial)
+	} else if current.Version == c.held.base {
+		table.ExpireRequests(c.held.serial)
+	}
+	return table, isValid
+}
+
+func (c *call) getEpoch(current register.ReadResult) uint64 { return max(current.Epoch, c.epoch) }
+
+func (c *call) advanceSerial(table *requesttable.Table, base register.ReadResult) {
+	table.AdvanceSerial(requesttable.Writer{Epoch: c.getEpoch(base), NeedsFirstFormat: base.AllowsRelease7, Time: c.votedTime})
+}
+
+// storeChunk moves requests from table to a chunk, if it has enough of them. A refusal leaves table as it is.
+func (c *call) storeChunk(prepared *register.PrepareResult, table *requesttable.Table, batchCount int) error {
+	if prepared.Ballot == c.failedChunkBallot { // It may send no second version to the chunk's address.
+		return nil
+	}
+	chunk, remaining := table.NewChunk(c.request.Record, prepared.Ballot, batchCount, c.request.TableCapacity)
+	if chunk == nil || len(chunk.Value) > prepared.MaxStoredBytes {
+		return nil
+	}
+	stored, err := c.storeChunkVersion(chunk.ID, register.StoreOptions{Version: chunk.Version, Value: chunk.Value, IsNew: true})
+	if stored.IsStored {
+		*table = remaining
+	} else {
+		c.failedChunkBallot = prepared.Ballot
+	}
+	return err
+}
+
+func (c *call) storeChunkVersion(id wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
+	options.Epoch = c.epoch
+	return runStep(c, func(_ wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
+		return c.env.Store(id, options)
+	}, options)
+}
+
+func (c *call) readChunk(id wire.RecordID) (register.ReadResult, error) {
+	return runStep(c, func(_ wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+		return c.env.Read(id, options)
+	}, register.ReadOptions{})
+}
+
+// listOwnQueries returns what the call must find in the chunks of table.
+func (c *call) listOwnQueries(table *requesttable.Table) (queries []wire.ChunkQuery) {
+	if len(table.Chains) == 0 || !c.request.needsRetention() {
+		return nil
+	}
+	if entry, isFound := table.FindEntry(c.id); isFound && entry.Outcome != requesttable.Unknown {
+		return nil
+	}
+	queries = append(queries, wire.ChunkQuery{ID: c.id})
+	for _, id := range c.request.AliasIDs {
+		queries = append(queries, wire.ChunkQuery{ID: id})
+	}
+	if c.request.Tag != 0 {
+		queries = append(queries, wire.ChunkQuery{ID: c.request.Tag, IsTag: true})
+	}
+	return queries
+}
+
+// searchChunksFor lets table show which of announcements are undecided. After an error, none with copies is.
+func (c *call) searchChunksFor(table *requesttable.Table, announcements []announcement) {
+	if len(table.Chains) == 0 {
+		return
+	}
+	var queries []wire.ChunkQuery
+	for index := range announcements {
+		if other := &announcements[index]; other.HasCopies {
+			for _, id := range other.listIDs() {
+				queries = append(queries, wire.ChunkQuery{ID: id})
+			}
+		}
+	}
+	_ = c.searchChunks(table, queries[:min(len(queries), wire.MaxChunkQueryCount)]) // It recurs in the Store.
+}
+
+// searchChunks gives table the results of queries. That normally takes one round trip to the nearest b+1 members.
+func (c *call) searchChunks(table *requesttable.Table, queries []wire.ChunkQuery) error {
+	if len(queries) == 0 {
+		return nil
+	}
+	search := table.NewChunkSearch(queries)
+	for count := 0; count < maxSearchCount && !search.IsFinished(); count++ {
+		missing, err := c.askMembers(search, max(minSearchTimeout, 2*c.contention.roundTime)<<count)
+		if err != nil {
+			return err
+		}
+		if err := c.repairChunks(missing); err != nil {
+			return err
+		}
+	}
+	return search.ReadChains(c.request.Record, func(id wire.RecordID) ([]byte, error) {
+		chunk, err := c.readChunk(id)
+		return chunk.Value, err
+	})
+}
+
+// askMembers returns the chunks whose absence on some members has left search unfinished.
+func (c *call) askMembers(search *requesttable.ChunkSearch, timeout time.Duration) ([]wire.ChunkAddress, error) {
+	answers := c.env.SendTicket(&wire.Request{Kind: wire.KindSearchChunks, Record: c.request.Record, Chunks: new(search.Lookup)})
+	thresholds, answerCount := answers.Thresholds(), 0
+	_, err := answers.Receive(timeout, func(answer *TicketAnswer) bool {
+		if answerCount++; answer.Chunks != nil {
+			search.RecordAnswer(answer.Member, answer.Chunks, thresholds.Vouch)
+		}
+		return search.IsFinished() || answerCount == thresholds.GroupSize
+	})
+	return search.ListMissingChunks(thresholds.GroupSize), wrapContentionError(err)
+}
+
+// repairChunks sends each of the chunks to all members again. Only a write quorum has had to acknowledge it.
+func (c *call) repairChunks(addresses []wire.ChunkAddress) error {
+	for _, address := range addresses {
+		id := requesttable.GetChunkID(c.request.Record, address)
+		chunk, err := c.readChunk(id)
+		if err == nil && requesttable.IsChunk(id, &chunk.Version) {
+			_, err = c.storeChunkVersion(id, register.StoreOptions{Version: chunk.Version, Value: chunk.Value})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
