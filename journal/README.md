@@ -33,6 +33,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Spellings of one request](request-spellings.md)
 - [Time and order from the servers' clocks](server-clocks.md)
 - [Ages of request IDs from the servers' uptimes](request-ages.md)
+- [Request IDs: expiry by held serials, and chunks](request-chunks.md)
 
 ## Client and transport
 

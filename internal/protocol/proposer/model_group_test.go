@@ -257,6 +257,7 @@ func (*modelWriter) RepeatTicket(*wire.Request, time.Duration, int) func() { ret
 func (*modelWriter) Sleep(time.Duration) error                             { return nil }
 func (w *modelWriter) Now() time.Time                                      { return w.clock }
 func (w *modelWriter) Random() uint64                                      { return w.random.Uint64() }
+func (w *modelWriter) RequiresRelease8() bool                              { return !w.allowsRelease7 }
 
 type modelAnswers struct {
 	writer *modelWriter
