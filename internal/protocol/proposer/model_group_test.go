@@ -149,7 +149,6 @@ func (w *modelWriter) beginStep() error {
 
 func (w *modelWriter) describeRead(result register.ReadResult) register.ReadResult {
 	result.Epoch = w.epoch
-	result.AllowsRelease7 = w.allowsRelease7
 	return result
 }
 

@@ -39,7 +39,9 @@ func (c *call) loadTable(current register.ReadResult) (table requesttable.Table,
 func (c *call) getEpoch(current register.ReadResult) uint64 { return max(current.Epoch, c.epoch) }
 
 func (c *call) advanceSerial(table *requesttable.Table, base register.ReadResult) {
-	table.AdvanceSerial(requesttable.Writer{Epoch: c.getEpoch(base), NeedsFirstFormat: base.AllowsRelease7, Time: c.votedTime})
+	table.AdvanceSerial(requesttable.Writer{
+		Epoch: c.getEpoch(base), NeedsFirstFormat: !c.env.RequiresRelease8(), Time: c.votedTime,
+	})
 }
 
 // storeChunk moves requests from table to a chunk, if it has enough of them. A refusal leaves table as it is.
