@@ -229,7 +229,7 @@ func TestWriteCostIsIndependentOfTheNumberOfRequestIDs(t *testing.T) {
 	const requestCount, maxTableBytes = 5000, 4 << 10
 	g := newModelGroup(1, 10)
 	changeCount := 0
-	change := func(register.ReadResult, wire.Version) (Effect, error) {
+	var change Change = func(register.ReadResult, wire.Version) (Effect, error) {
 		changeCount++
 		return Effect{Stored: fmt.Append(nil, changeCount)}, nil
 	}

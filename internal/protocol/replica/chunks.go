@@ -39,8 +39,7 @@ func (c chunkStore) getHighest(id wire.RecordID) storedVersion {
 	p := c.replica.getPartition(id)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	highest, _ := p.getHighest(id)
-	return highest
+	return p.getHighest(id)
 }
 
 // GetDigest implements requesttable.ChunkStore.
