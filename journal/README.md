@@ -96,6 +96,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Agents share disk positions through the servers](shared-positions.md)
 - [Ordering a directory that no entry names](directory-order.md)
 - [Servers keep traces of the writes that they miss](missed-writes.md)
+- [The divided archive](divided-archive.md)
 - [No failure of an archive ends repair](archive-failures.md)
 
 ## Membership and security

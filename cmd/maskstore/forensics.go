@@ -88,18 +88,26 @@ func (f *forensicsFlags) configureCommand(command *cobra.Command, run func(conte
 func newAuditCommand() *cobra.Command {
 	var flags forensicsFlags
 	var patientID string
+	var listsAllKeys bool
 	command := &cobra.Command{
-		Use:     "audit {--patient ID | --client ID} --since TIME",
-		Short:   "List who has read a patient's chart, or what a client has read",
-		Long:    "List reads. A client's reads of one record within a minute may be listed as one.",
+		Use:   "audit {--patient ID | --client ID} --since TIME",
+		Short: "List who has read a patient's chart, or what a client has read",
+		Long: `List reads. A client's reads of one record within a minute may be listed as one.
+--patient selects the chart's lists, which are the keys Patient/ID/TYPE for the FHIR resource types.`,
 		Example: "  maskstore audit --patient 1042 --since 720h",
 	}
 	flags.configureCommand(command, func(ctx context.Context, store *records.Store) error {
 		var report forensics.Report
 		var err error
-		if command.Flag("patient").Changed {
-			report, err = listReadsOfPatient(ctx, command, store, patientID, flags.since.Time)
-		} else {
+		switch {
+		case listsAllKeys:
+			report, err = listReadsOfPrefix(ctx, command, store, patientID, flags.since.Time)
+		case command.Flag("patient").Changed:
+			report, err = forensics.ListReadsOfChart(ctx, store, patientID, flags.since.Time)
+			if err == nil {
+				fmt.Fprintln(command.ErrOrStderr(), "These are the reads of the chart's FHIR lists. --all-keys adds its other keys.")
+			}
+		default:
 			report, err = forensics.ListReadsByClient(ctx, store, flags.clientID, flags.since.Time)
 		}
 		if err != nil {
@@ -108,12 +116,15 @@ func newAuditCommand() *cobra.Command {
 		return printActivity(command, report)
 	})
 	command.Flags().StringVar(&patientID, "patient", "", "list the reads of the chart of the patient with this `ID`")
+	command.Flags().BoolVar(&listsAllKeys, "all-keys", false,
+		"with --patient, include every key under Patient/ID/; this downloads a value of every record that was read")
+	command.MarkFlagsMutuallyExclusive("all-keys", "client")
 	command.MarkFlagsOneRequired("patient", "client")
 	command.MarkFlagsMutuallyExclusive("patient", "client")
 	return command
 }
 
-func listReadsOfPatient(
+func listReadsOfPrefix(
 	ctx context.Context, command *cobra.Command, store *records.Store, patientID string, since time.Time,
 ) (forensics.Report, error) {
 	cluster, err := connectBulkCluster(command, bulk.Options{})
@@ -121,7 +132,7 @@ func listReadsOfPatient(
 		return forensics.Report{}, err
 	}
 	defer cluster.Close()
-	return forensics.ListReadsOfPatient(ctx, store, cluster, patientID, since)
+	return forensics.ListReadsOfPrefix(ctx, store, cluster, patientID, since)
 }
 
 func newChangesCommand() *cobra.Command {

@@ -54,6 +54,18 @@ type ActivityQuery struct {
 	Cursor []byte `json:"cursor,omitempty"`
 }
 
+// ListRanges returns the ranges of the records for which q can select an event.
+func (q ActivityQuery) ListRanges() (ranges wire.RecordRanges) {
+	for _, subject := range q.Subjects {
+		var record wire.RecordID
+		if subject.Index != ReadsOfRecord || record.UnmarshalText([]byte(subject.Name)) != nil {
+			return wire.AllRecordRanges
+		}
+		ranges.Add(record.GetRange())
+	}
+	return ranges
+}
+
 // Event is a read, an announcement or a write.
 type Event struct {
 	Index    Index         `json:"index"`
@@ -61,6 +73,8 @@ type Event struct {
 	ClientID string        `json:"client_id"`
 	Record   wire.RecordID `json:"record"`
 	ETag     wire.Version  `json:"etag,omitzero"` // of a write
+	// IsUnconfirmed marks a read that at most b members have reported, while the journals of others were missing.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
 
 // Activity is the answer to an ActivityQuery.
@@ -71,6 +85,8 @@ type Activity struct {
 	// Covered and IsCurrent are as in a Page, for all that the query selects. Only the first answer has them.
 	Covered   []Interval `json:"covered"`
 	IsCurrent bool       `json:"is_current"`
+	// Ranges has the coverage of each range. An agent of release 0.7.0 follows all ranges, and omits it.
+	Ranges []RangeCoverage `json:"ranges,omitempty"`
 	// ListsAllAnnouncements is false for an agent of release 0.6.0, which finds no event of AnnouncementsOfAllClients.
 	ListsAllAnnouncements bool `json:"lists_all_announcements"`
 }
@@ -80,40 +96,61 @@ func (a *Activity) supportsQuery(query ActivityQuery) bool {
 	return a.ListsAllAnnouncements || !slices.Contains(query.Subjects, Subject{Index: AnnouncementsOfAllClients})
 }
 
-// ListActivity returns the events of all archives that answer, by time, and the periods since query.Since that none covers.
+// ListActivity returns the events of all archives that answer, by time, and the periods since query.Since in which some
+// selected record has no archive that covers it. Once there is no such period, it waits only briefly for further archives.
 func (c Client) ListActivity(ctx context.Context, query ActivityQuery) (events []Event, gaps []Interval, err error) {
-	var merged Page
-	hasAnswer := false
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		agentID  string
+		activity *Activity
+		err      error
+	}
+	answers := make(chan answer, len(c.Agents))
 	for _, agent := range c.Agents {
-		calledAt := time.Now()
-		activity, agentErr := c.readActivity(ctx, agent, query)
-		if activity == nil {
-			err = errors.Join(err, agentErr)
+		go func() {
+			activity, err := c.readActivity(ctx, agent, query)
+			answers <- answer{agent.ID, activity, err}
+		}()
+	}
+	var coverages []RangeCoverage
+	hasAnswer := false
+	for range c.Agents {
+		next := <-answers
+		if next.activity == nil {
+			err = errors.Join(err, next.err)
 			continue
 		}
-		if !activity.supportsQuery(query) {
-			return nil, nil, fmt.Errorf("repair agent %s cannot list the announcements of all clients; upgrade it first", agent.ID)
+		if !next.activity.supportsQuery(query) {
+			return nil, nil, fmt.Errorf("repair agent %s cannot list the announcements of all clients; upgrade it first", next.agentID)
 		}
 		hasAnswer = true
-		if !activity.agreesWithClock(calledAt, time.Now()) {
-			activity.Covered = nil
-			activity.IsCurrent = false
+		events = append(events, next.activity.Events...)
+		coverages = append(coverages, next.activity.Ranges...)
+		if gaps = findActivityGaps(coverages, query); len(gaps) == 0 {
+			defer time.AfterFunc(secondArchiveTimeout, cancel).Stop()
 		}
-		events = append(events, activity.Events...)
-		merged = MergePages([]Page{merged, {Covered: activity.Covered, IsCurrent: activity.IsCurrent}})
 	}
 	if !hasAnswer {
 		return nil, nil, cmp.Or(err, ErrNoArchive)
+	}
+	return removeRepetitions(events), gaps, nil
+}
+
+func findActivityGaps(coverages []RangeCoverage, query ActivityQuery) []Interval {
+	merged := MergeCoverage(coverages, query.ListRanges())
+	if len(merged.Covered) == 0 {
+		return []Interval{{query.Since.UTC(), time.Now().UTC()}}
 	}
 	since, gaps := merged.FindGaps()
 	if since.After(query.Since) {
 		gaps = slices.Insert(gaps, 0, Interval{query.Since, since})
 	}
-	return removeRepetitions(events), slices.DeleteFunc(gaps, func(gap Interval) bool { return gap.To.Before(query.Since) }), nil
+	return slices.DeleteFunc(gaps, func(gap Interval) bool { return gap.To.Before(query.Since) })
 }
 
 // agreesWithClock reports whether the times of a, which was requested between two times of the caller, compare with the caller's.
-func (a *Activity) agreesWithClock(calledAt, answeredAt time.Time) bool {
+func (a RangeCoverage) agreesWithClock(calledAt, answeredAt time.Time) bool {
 	if len(a.Covered) == 0 {
 		return true
 	}
@@ -121,8 +158,9 @@ func (a *Activity) agreesWithClock(calledAt, answeredAt time.Time) bool {
 	return end.Sub(answeredAt) <= maxClockDifference && (!a.IsCurrent || calledAt.Sub(end) <= maxClockDifference)
 }
 
-// readActivity returns nil without an error if agent has no archive.
+// readActivity returns nil without an error if agent has no archive. The Ranges of its result compare with the caller's clock.
 func (c Client) readActivity(ctx context.Context, agent cluster.Server, query ActivityQuery) (all *Activity, err error) {
+	calledAt := time.Now()
 	for next := &query; next != nil; {
 		var page Activity
 		if hasArchive, err := c.requestPage(ctx, agent, ActivityPath, next, &page); !hasArchive || err != nil {
@@ -134,21 +172,32 @@ func (c Client) readActivity(ctx context.Context, agent cluster.Server, query Ac
 			all.Events = append(all.Events, page.Events...)
 		}
 	}
+	if all.Ranges == nil {
+		all.Ranges = []RangeCoverage{{wire.AllRecordRanges, all.Covered, all.IsCurrent}}
+	}
+	answeredAt := time.Now()
+	if slices.ContainsFunc(all.Ranges, func(r RangeCoverage) bool { return !r.agreesWithClock(calledAt, answeredAt) }) {
+		all.Ranges = nil
+	}
 	return all, nil
 }
 
-// removeRepetitions keeps the first of the events that several archives, or one after its restart, have confirmed.
-func removeRepetitions(events []Event) []Event {
+// removeRepetitions keeps the first of the events that several archives, or one after its restart, have listed.
+// That counts as confirmed if one of its repetitions is.
+func removeRepetitions(events []Event) (kept []Event) {
 	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
-	listedAt := map[Event]time.Time{}
-	return slices.DeleteFunc(events, func(event Event) bool {
+	keptIndexes := map[Event]int{}
+	for _, event := range events {
 		key := event
 		key.Time = time.Time{}
-		previous, isListed := listedAt[key]
-		if isListed && (event.Index == WritesByClient || event.Time.Sub(previous) < RepetitionPeriod-ArchiveMergePeriod) {
-			return true
+		key.IsUnconfirmed = false
+		index, isListed := keptIndexes[key]
+		if !isListed || (event.Index != WritesByClient && event.Time.Sub(kept[index].Time) >= RepetitionPeriod-ArchiveMergePeriod) {
+			keptIndexes[key] = len(kept)
+			kept = append(kept, event)
+		} else if !event.IsUnconfirmed {
+			kept[index].IsUnconfirmed = false
 		}
-		listedAt[key] = event.Time
-		return false
-	})
+	}
+	return kept
 }

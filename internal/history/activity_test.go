@@ -21,7 +21,7 @@ func TestListedReadStandsOnlyForTheReadsOfOneMinute(t *testing.T) {
 func TestCoverageOnAnotherClockCountsForNothing(t *testing.T) {
 	now := time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)
 	for offset, expected := range map[time.Duration]bool{-3 * time.Minute: false, -time.Second: true, time.Second: true, time.Hour: false} {
-		activity := Activity{Covered: []Interval{{To: now.Add(offset)}}, IsCurrent: true}
+		activity := RangeCoverage{Covered: []Interval{{To: now.Add(offset)}}, IsCurrent: true}
 		if agrees := activity.agreesWithClock(now, now); agrees != expected {
 			t.Errorf("agreesWithClock is %t at an offset of %v, expected %t", agrees, offset, expected)
 		}

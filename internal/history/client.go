@@ -101,7 +101,11 @@ func (c Client) Query(ctx context.Context, query Query, isSufficient func(Page) 
 		if isSufficient(page) {
 			break
 		}
-		defer time.AfterFunc(secondArchiveTimeout, cancel).Stop()
+		timeout := secondArchiveTimeout
+		if len(page.Entries) == 0 && !page.IsCurrent { // The archive may not follow the record, and then answers at once.
+			timeout *= 2
+		}
+		defer time.AfterFunc(timeout, cancel).Stop()
 	}
 	if len(answer.Pages) == 0 {
 		return Answer{}, cmp.Or(answer.Failure, ErrNoArchive)

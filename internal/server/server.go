@@ -89,6 +89,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 		Directory:            configuration.DataDirectory,
 		GetWallTime:          time.Now,
 		GetMonotonicTime:     clock.GetUptime,
+		GetArchiveLag:        s.journal.GetArchiveLag,
 		StartDiskRead:        s.diskReads.startRead,
 		BootstrapMap:         store.Map(),
 		BootstrapRevocations: store.Revocations(),
@@ -193,12 +194,8 @@ func (s *server) handleRequest(client transportserver.Responder, request *wire.R
 		if current.Revocations() != revocations {
 			s.checkConnections()
 		}
-	case request.Kind == wire.KindReadJournal && access.IsAuthorized(principal, request):
-		reply := &wire.Reply{Kind: request.Kind, ID: request.ID, Journal: s.journal.ReadPage(*request.Journal)}
-		if request.AsksClocks {
-			reply.Clocks.UnixMicro = uint64(time.Now().UnixMicro())
-		}
-		client.Respond(reply)
+	case (request.Kind == wire.KindReadJournal || request.Kind == wire.KindFollowJournal) && access.IsAuthorized(principal, request):
+		client.Respond(s.journal.AnswerRequest(clock.Now(), wire.ArchiveName{ID: peer.ID, Site: peer.Site}, request))
 	default:
 		current.Handle(clock.Now(), principal, request, s.journal.RecordRequest(principal, request, client))
 	}

@@ -35,6 +35,22 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.instance }} is stopped, damaged or full, so earlier values are being lost."
 
+      - alert: MaskstoreArchiveLagging
+        expr: maskstore_repair_archive_lag_seconds > 30
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is over 30 s behind the servers."
+
+      - alert: MaskstoreArchiveLostData
+        # The second term covers a loss before the first scrape of a restarted agent.
+        expr: >-
+          increase(maskstore_repair_archive_losses_total[15m]) > 0
+          or (maskstore_repair_archive_losses_total > 0 unless maskstore_repair_archive_losses_total offset 15m)
+        labels: {severity: warning}
+        annotations:
+          summary: "The servers have dropped data that the archive of {{ $labels.instance }} had not read."
+
   - name: maskstore-availability
     rules:
       - alert: MaskstoreNoWriteQuorum

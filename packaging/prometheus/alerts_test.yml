@@ -39,6 +39,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: repair-1}
             exp_annotations: {summary: "The archive of repair-1 is stopped, damaged or full, so earlier values are being lost."}
+  - name: an archive that lags and then loses values is reported
+    interval: 1m
+    input_series:
+      - series: maskstore_repair_archive_lag_seconds{instance="repair-1"}
+        values: 1 60 120 180
+      - series: maskstore_repair_archive_losses_total{instance="repair-1", kind="value"}
+        values: 0 0 0 7
+    alert_rule_test:
+      - {alertname: MaskstoreArchiveLostData, eval_time: 2m}
+      - alertname: MaskstoreArchiveLagging
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: repair-1}
+            exp_annotations: {summary: "The archive of repair-1 is over 30 s behind the servers."}
+      - alertname: MaskstoreArchiveLostData
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: repair-1, kind: value}
+            exp_annotations: {summary: "The servers have dropped data that the archive of repair-1 had not read."}
   - name: a bulk command is reported once it has been unfinished for two hours
     interval: 1m
     input_series:

@@ -24,6 +24,9 @@ func decodeOutput[T any](t *testing.T, output result) (decoded T) {
 func listRows(admin commandLine, arguments ...string) (rows []string) {
 	admin.t.Helper()
 	for _, row := range decodeOutput[forensics.Report](admin.t, admin.requireExit(0, append(arguments, "--json")...)).Rows {
+		if row.Client == "framed" && row.Action == forensics.ActionUnconfirmedRead {
+			continue // The liars have reported it while a correct member was slow.
+		}
 		rows = append(rows, fmt.Sprint(row.Client, " ", row.Action, " ", row.Key))
 	}
 	slices.Sort(rows)
@@ -71,7 +74,7 @@ func TestStolenWorkstationIsListedAndReverted(t *testing.T) {
 	// 0.6 user-14
 	clinician.putValue("Patient/7/note", "confidential")
 	thief.requireValue("Patient/7/note", "confidential")
-	if rows := listRows(admin, "audit", "--patient", "7", "--since", since); !slices.Contains(rows, "stolen read Patient/7/note") {
+	if rows := listRows(admin, "audit", "--patient", "7", "--all-keys", "--since", since); !slices.Contains(rows, "stolen read Patient/7/note") {
 		t.Errorf("the rows are %q, expected the read of the note", rows)
 	}
 
@@ -142,7 +145,7 @@ func TestAuditAddsNoReadToAChartThatDoesNotExist(t *testing.T) {
 	since := time.Now().Format(time.RFC3339Nano)
 	commandLine{t, f.cluster.ClientConfigPath()}.requireExit(3, "get", "Patient/1/Condition")
 	listReaders := func(patientID string) (clientIDs []string) {
-		for _, row := range decodeOutput[forensics.Report](t, c.cli.run(nil, "audit", "--patient", patientID, "--since", since, "--json")).Rows {
+		for _, row := range decodeOutput[forensics.Report](t, c.cli.run(nil, "audit", "--patient", patientID, "--all-keys", "--since", since, "--json")).Rows {
 			clientIDs = append(clientIDs, row.Client)
 		}
 		return clientIDs

@@ -53,7 +53,7 @@ func (l journalLiar) Respond(reply *wire.Reply) {
 func startJournalLiar(t *testing.T, process *devcluster.Process) {
 	wrapHandler := func(next transportserver.Handler) transportserver.Handler {
 		return func(client transportserver.Responder, request *wire.Request) {
-			if request.Kind == wire.KindReadJournal || (request.Kind == wire.KindFetch && strings.HasPrefix(client.Identity().ID, "repair")) {
+			if request.Journal != nil || (request.Kind == wire.KindFetch && strings.HasPrefix(client.Identity().ID, "repair")) {
 				client = journalLiar{client}
 			}
 			next(client, request)

@@ -61,7 +61,9 @@ func TestAuditListsAReadFromASingleServer(t *testing.T) {
 		clusterMap := thief.coordinator.Map()
 		var rows []forensics.Row
 		hasRow := func(key string) bool {
-			return slices.ContainsFunc(rows, func(row forensics.Row) bool { return row.Key == key })
+			return slices.ContainsFunc(rows, func(row forensics.Row) bool {
+				return row.Key == key && row.Action == forensics.ActionRead // It can be unconfirmed while journals are missing.
+			})
 		}
 		waitUntil(t, "audit lists the ordinary read that follows", func() bool {
 			read := wire.Request{Kind: wire.KindRead, Map: clusterMap.ID(), Record: thief.keyring.GetRecordID("single"), ValueChoice: wire.ValueHighest}

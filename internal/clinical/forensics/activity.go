@@ -26,6 +26,8 @@ type Action string
 const (
 	// ActionRead includes the first step of an edit, and a request for the history.
 	ActionRead Action = "read"
+	// ActionUnconfirmedRead is a read that too few servers have reported while others were out of reach. Liars may have invented it.
+	ActionUnconfirmedRead Action = "unconfirmed read"
 	// ActionWrite is a version that the client has sent as its own.
 	ActionWrite Action = "write"
 	// ActionUnverifiedWrite is a version without a verified sender. Any client may have sent it.
@@ -52,16 +54,41 @@ type Report struct {
 	Gaps []history.Interval `json:"gaps,omitempty"`
 }
 
-// ListReadsOfPatient lists the reads of the records under a chart's prefix, and those of its lists even if they do not exist.
-func ListReadsOfPatient(ctx context.Context, store *records.Store, cluster *bulk.Cluster, patientID string, since time.Time) (Report, error) {
+func listChartKeysByID(store *records.Store, patientID string) (map[wire.RecordID]string, error) {
 	keys, err := chart.ListKeys(patientID)
+	keysByID := map[wire.RecordID]string{}
+	for _, key := range keys {
+		keysByID[store.GetRecordID(key)] = key
+	}
+	return keysByID, err
+}
+
+func listReadSubjects(keysByID map[wire.RecordID]string) (subjects []history.Subject) {
+	for id := range keysByID {
+		subjects = append(subjects, history.Subject{Index: history.ReadsOfRecord, Name: id.String()})
+	}
+	return subjects
+}
+
+// ListReadsOfChart lists the reads of a chart's lists, even of those that do not exist.
+func ListReadsOfChart(ctx context.Context, store *records.Store, patientID string, since time.Time) (Report, error) {
+	keysByID, err := listChartKeysByID(store, patientID)
 	if err != nil {
 		return Report{}, err
 	}
-	search := &chartSearch{store: store, patientID: patientID, keysByID: map[wire.RecordID]string{}, isIdentified: map[wire.RecordID]bool{}}
-	for _, key := range keys {
-		search.keysByID[store.GetRecordID(key)] = key
+	report, err := listRows(ctx, store, since, listReadSubjects(keysByID)...)
+	report.setKeys(keysByID)
+	return report, err
+}
+
+// ListReadsOfPrefix is ListReadsOfChart with all other keys under the chart's prefix.
+// It downloads a value of every record that was read since then.
+func ListReadsOfPrefix(ctx context.Context, store *records.Store, cluster *bulk.Cluster, patientID string, since time.Time) (Report, error) {
+	keysByID, err := listChartKeysByID(store, patientID)
+	if err != nil {
+		return Report{}, err
 	}
+	search := &chartSearch{store: store, patientID: patientID, keysByID: keysByID, isIdentified: map[wire.RecordID]bool{}}
 	archives, err := search.searchArchives(ctx, since)
 	if err != nil {
 		return Report{}, records.WrapArchiveError(err)
@@ -70,10 +97,8 @@ func ListReadsOfPatient(ctx context.Context, store *records.Store, cluster *bulk
 	if err != nil {
 		return Report{}, err
 	}
-	subjects := []history.Subject{{Index: history.ReadsByClient}} // It has no events, and adds the gaps of all partitions.
-	for id := range search.keysByID {
-		subjects = append(subjects, history.Subject{Index: history.ReadsOfRecord, Name: id.String()})
-	}
+	// The last subject has no events, and adds the gaps of all partitions.
+	subjects := append(listReadSubjects(search.keysByID), history.Subject{Index: history.ReadsByClient})
 	report, err := listRows(ctx, archives, since, subjects...)
 	report.setKeys(search.keysByID)
 	if !isComplete { // A record with an unknown key may belong to the chart.
@@ -117,6 +142,9 @@ func listRows(ctx context.Context, archives activityLister, since time.Time, sub
 	report := Report{Rows: []Row{}, Gaps: gaps}
 	for _, event := range events {
 		row := Row{Time: event.Time, Action: ActionRead, Client: event.ClientID, Record: event.Record}
+		if event.IsUnconfirmed {
+			row.Action = ActionUnconfirmedRead
+		}
 		switch event.Index {
 		case history.AnnouncementsByClient, history.AnnouncementsOfAllClients:
 			row.Action = ActionAnnouncement

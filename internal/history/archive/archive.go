@@ -8,26 +8,22 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
+	mathrand "math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (
-	pollInterval = 250 * time.Millisecond
-	// minPollInterval bounds the work that a liar causes with full pages.
-	minPollInterval = 10 * time.Millisecond
-	flushInterval   = 5 * time.Second
-	expiryInterval  = time.Minute
+	flushInterval  = 5 * time.Second
+	expiryInterval = time.Minute
 
 	// The archive stops storing values below the first limit, and reading journals below the second.
 	minFreeBytesForValues = 1 << 30
@@ -46,7 +42,9 @@ type Options struct {
 	Directory string
 	// Retention is how long a version is kept after its replacement.
 	Retention time.Duration
-	Logger    *slog.Logger
+	// Name must be that of the certificate with which the archive reads the journals.
+	Name   wire.ArchiveName
+	Logger *slog.Logger
 }
 
 // Archive is safe for concurrent use.
@@ -63,13 +61,36 @@ type Archive struct {
 	fetchDelays fetchDelays
 	lateFetches errgroup.Group
 
-	mutex      sync.Mutex
-	tally      *tally
-	coverage   *coverage
-	freeBytes  uint64
+	shards      [shardCount]shard
+	openReports openReports
+
+	freeBytes            atomic.Uint64
+	lostValueCount       atomic.Int64
+	journalOverflowCount atomic.Int64
+
+	// mutex is never held during I/O.
+	mutex    sync.Mutex
+	coverage *coverage
+	// durableUntil is a time before which the disk has the values of all writes.
+	durableUntil     time.Time
+	oldestDeferredAt time.Time // at the last flush, or zero
+
+	fetchMutex sync.Mutex
 	fetchCount map[wire.RecordID]int // queued or running
+	// openFetchCounts counts the queued and running fetches by the earliest time of their writes.
+	openFetchCounts map[time.Time]int
 	// valueAddedAt has the end of each record's last fetch, until a flush has followed it.
 	valueAddedAt map[wire.RecordID]time.Time
+
+	changeLogID    uint64    // see history.ChangePage.InstanceID
+	changesSince   time.Time // the start of the change log
+	recentCoverage recentCoverage
+
+	logMutex       sync.Mutex // held by writeLogs
+	recentProgress []journalProgress
+	changeHorizon  time.Time
+
+	saveMutex sync.Mutex // held by saveProgress
 
 	flushMutex sync.Mutex
 	flushedAt  time.Time // the start of the last successful flush
@@ -95,11 +116,21 @@ func openArchive(ctx context.Context, network Network, options Options, health *
 	a := &Archive{
 		startedAt: now, instanceID: rand.Text(), health: health, clock: serverTime,
 		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
-		tally: newTally(), coverage: newCoverage(stored, clusterMap, now),
-		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
+		coverage: newCoverage(stored, clusterMap, now), changeLogID: mathrand.Uint64() | 1,
+		openFetchCounts: map[time.Time]int{},
+		fetchCount:      map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
 		fetchDelays: fetchDelays{delays: map[string]fetchDelay{}, openCounts: map[string]int{}},
 	}
+	for index := range a.shards {
+		a.shards[index].tally = newTally(&a.openReports)
+	}
 	a.coverage.recordMeasurement(measured, now)
+	a.changesSince = a.coverage.changesSince
+	if stored.Since.IsZero() { // A new archive has nothing to hand over.
+		if assigned, isKnown := discoverRanges(ctx, network, options.Name); isKnown {
+			a.coverage.releaseRanges(assigned.Invert(), now)
+		}
+	}
 	a.lateFetches.SetLimit(maxLateFetchCount)
 	if err := a.saveProgress(); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -143,10 +174,18 @@ func (a *Archive) Run(ctx context.Context) {
 		}
 		return nil
 	})
+	repeatTask(pollInterval, a.writeLogs)
 	repeatTask(resolutionTime, func() error {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.tally.expireVotes()
+		a.visitShards(func(s *shard) { s.tally.expireVotes(a.getTime()) })
+		return nil
+	})
+	repeatTask(discoveryInterval, func() error {
+		a.updateRanges(ctx)
+		return nil
+	})
+	var statistics Statistics
+	repeatTask(flushInterval, func() error {
+		statistics = a.logWarnings(statistics)
 		return nil
 	})
 	for range fetchConcurrency {
@@ -162,153 +201,4 @@ func (a *Archive) Run(ctx context.Context) {
 		}
 	}
 	tasks.Wait()
-}
-
-func (a *Archive) followJournal(ctx context.Context, serverID string) {
-	for delay := time.Duration(0); clock.Sleep(ctx, delay); {
-		delay = pollInterval
-		if hasMore := a.readJournal(ctx, serverID); hasMore {
-			delay = minPollInterval
-		}
-	}
-}
-
-// readJournal counts one page. A failure needs no handling, because the coverage names the period that it leaves unread.
-func (a *Archive) readJournal(ctx context.Context, serverID string) (hasMore bool) {
-	a.mutex.Lock()
-	clusterMap := a.updateMapLocked()
-	index, isListed := clusterMap.FindServer(serverID)
-	hasRoom := a.tally.hasRoomFor(serverID) && len(a.fetches) < maxFetchBacklog
-	if !isListed || !hasRoom || a.freeBytes < minFreeBytesForFacts {
-		a.mutex.Unlock()
-		return false
-	}
-	cursor := a.coverage.sources[serverID].cursor
-	a.mutex.Unlock()
-
-	requestedAt := moment{a.getTime(), clusterMap.Epoch}
-	request := &wire.Request{Kind: wire.KindReadJournal, Map: clusterMap.ID(), Journal: &cursor}
-	reply, err := a.network.Call(ctx, clusterMap.Servers[index], request)
-	if err != nil || reply.Status != wire.StatusOK || reply.Journal == nil {
-		return false
-	}
-	a.countPage(serverID, reply.Journal, requestedAt)
-	return !reply.Journal.IsLast()
-}
-
-func (a *Archive) updateMapLocked() *cluster.Map {
-	if clusterMap := a.network.Map(); clusterMap != a.coverage.clusterMap {
-		a.coverage.installMap(clusterMap, a.getTime())
-	}
-	return a.coverage.clusterMap
-}
-
-func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt moment) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	clusterMap := a.updateMapLocked()
-	source := a.coverage.sources[serverID]
-	now, isClockCurrent := a.clock.getTime()
-	if source == nil || !isClockCurrent { // The next request gets the same entries.
-		return
-	}
-	if !source.hasBeenRead() { // The entries may precede an erasure from before the archive's first start.
-		a.coverage.recordPage(serverID, page, requestedAt, now)
-		return
-	}
-	var confirmed []confirmation
-	var events []history.Event
-	for index := range page.Entries {
-		entry := &page.Entries[index]
-		if entry.Event != wire.EventRead && entry.Event != wire.EventAnnouncement {
-			r := report{serverID: serverID, JournalEntry: *entry, notBefore: source.getLastCheckpoint().moment}
-			a.boundReportTime(&r, now)
-			facts := a.tally.addReport(clusterMap, r)
-			confirmed = append(confirmed, facts...)
-			events = appendWriteEvent(events, facts, now)
-		} else if a.tally.addAccessReport(clusterMap, serverID, entry, now) {
-			events = appendAccessEvents(events, access{entry.Event, entry.Record, entry.ClientID}, now)
-		}
-	}
-	confirmed = slices.DeleteFunc(confirmed, a.isTimeStored)
-	if err := errors.Join(a.database.addFacts(confirmed, now), a.database.addEvents(events)); err != nil {
-		a.health.stopArchive(err) // The tally never repeats a fact, so no later checkpoint may be saved.
-		return
-	}
-	for _, c := range confirmed {
-		if a.isFetchDueLocked(c) {
-			a.queueFetchLocked(c)
-		}
-	}
-	a.coverage.recordPage(serverID, page, requestedAt, now)
-}
-
-// appendWriteEvent indexes the version of facts under its sender, or as unverified if it is stored without one.
-func appendWriteEvent(events []history.Event, facts []confirmation, now time.Time) []history.Event {
-	for _, kind := range []factKind{factSender, factStored} {
-		if index := slices.IndexFunc(facts, func(c confirmation) bool { return c.kind == kind }); index >= 0 {
-			c := facts[index]
-			return append(events, history.Event{Index: history.WritesByClient, Time: now, ClientID: c.clientID, Record: c.record, ETag: c.etag})
-		}
-	}
-	return events
-}
-
-func appendAccessEvents(events []history.Event, a access, now time.Time) []history.Event {
-	indexes := []history.Index{history.ReadsByClient, history.ReadsOfRecord}
-	if a.event == wire.EventAnnouncement {
-		indexes = []history.Index{history.AnnouncementsByClient}
-	}
-	for _, index := range indexes {
-		events = append(events, history.Event{Index: index, Time: now, ClientID: a.clientID, Record: a.record})
-	}
-	return events
-}
-
-// saveProgress makes the checkpoints durable, together with everything that precedes them.
-func (a *Archive) saveProgress() error {
-	freeBytes, err := a.database.getFreeBytes()
-	a.mutex.Lock()
-	a.freeBytes = freeBytes
-	if err = errors.Join(err, a.health.stopped.Err()); err == nil {
-		err = a.database.saveState(a.coverage.clusterMap.ClusterID, a.coverage.getStoredForm())
-	}
-	a.mutex.Unlock()
-	if err == nil && freeBytes < minFreeBytesForValues {
-		a.health.recordError(fmt.Errorf("its disk has only %d free bytes, so it stores no further values", freeBytes))
-	}
-	return errors.Join(err, a.flushChangesBefore(time.Now()))
-}
-
-// flushChangesBefore makes the changes durable that precede a time. Concurrent calls share a flush.
-func (a *Archive) flushChangesBefore(changedAt time.Time) error {
-	a.flushMutex.Lock()
-	defer a.flushMutex.Unlock()
-	if a.flushedAt.After(changedAt) {
-		return nil
-	}
-	startedAt := time.Now()
-	if err := a.database.Flush(); err != nil {
-		return err
-	}
-	a.flushedAt = startedAt
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	maps.DeleteFunc(a.valueAddedAt, func(_ wire.RecordID, addedAt time.Time) bool { return addedAt.Before(startedAt) })
-	return nil
-}
-
-// flushValues makes the values durable that the database has of record.
-func (a *Archive) flushValues(record wire.RecordID) error {
-	a.mutex.Lock()
-	addedAt, isUnflushed := a.valueAddedAt[record]
-	if a.fetchCount[record] > 0 {
-		addedAt = time.Now()
-		isUnflushed = true
-	}
-	a.mutex.Unlock()
-	if !isUnflushed {
-		return nil
-	}
-	return a.flushChangesBefore(addedAt)
 }

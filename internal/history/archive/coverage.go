@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/big"
@@ -8,12 +9,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file decides in which periods a write can have escaped the vote. It does no I/O, and all times are those of serverClock.
+// This file records in which periods a write can have escaped the vote. It does no I/O, and all times are those of serverClock.
 //
 // Of the q members that acknowledge a write, b may omit it, and b+1 must report it. So the
 // journals of q-2b-1 further members may be missing. A period in which more are missing is a gap.
@@ -27,6 +27,8 @@ const (
 	resolutionTime = maxReadDelay + 2*ackSpread
 	// maxOutageCount bounds the outages of one server. Beyond it, the two closest ones become one.
 	maxOutageCount = 256
+	// restartOutage names the periods whose entries the archive has read only after a restart.
+	restartOutage = "restart of the archive"
 )
 
 // outage is a period in which the archive lacks one member's reports.
@@ -82,6 +84,11 @@ type storedCoverage struct {
 	Checkpoints map[string]checkpoint `json:"checkpoints"`
 	Outages     map[string][]outage   `json:"outages"`
 	Skews       []skewedPeriod        `json:"skews,omitempty"`
+
+	// Format 3 has added the following.
+	Exclusions            []exclusion `json:"exclusions,omitempty"`
+	UnconfirmedReadsSince time.Time   `json:"unconfirmed_reads_since,omitzero"`
+	ChangesSince          time.Time   `json:"changes_since,omitzero"`
 }
 
 type coverage struct {
@@ -94,6 +101,13 @@ type coverage struct {
 
 	skews      []skewedPeriod
 	measuredAt time.Time // when the clocks were last measured
+
+	exclusions []exclusion
+	// unassignedAt has, for each followed range, the time since which it belongs to other archives, or zero.
+	unassignedAt [wire.RecordRangeCount]time.Time
+
+	unconfirmedReadsSince time.Time // zero until the archive stores unconfirmed reads
+	changesSince          time.Time // the start of the change log
 }
 
 // newCoverage resumes stored, which is zero for a new archive.
@@ -101,6 +115,9 @@ func newCoverage(stored storedCoverage, clusterMap *cluster.Map, now time.Time) 
 	c := &coverage{since: stored.Since, startedAt: now, sources: map[string]*source{}, outages: map[string][]outage{}}
 	c.skews = slices.Clone(stored.Skews)
 	c.measuredAt = now
+	c.exclusions = slices.Clone(stored.Exclusions)
+	c.unconfirmedReadsSince = stored.UnconfirmedReadsSince
+	c.changesSince = cmp.Or(stored.ChangesSince, now)
 	if c.since.IsZero() {
 		c.since = now
 		stored.Epoch = clusterMap.Epoch
@@ -116,7 +133,7 @@ func newCoverage(stored storedCoverage, clusterMap *cluster.Map, now time.Time) 
 	c.forgetAfter(now)
 	from := c.findOldestTime(now, func(s *source) time.Time { return s.getReadTime() })
 	// The reads of that period get the present time, and their repetitions are dropped. One outage is a gap only for reads.
-	c.addOutage("restart of the archive", outage{From: from, To: now})
+	c.addOutage(restartOutage, outage{From: from, To: now})
 	c.replaceMap(stored.Epoch, clusterMap, from, now)
 	return c
 }
@@ -186,8 +203,7 @@ func joinPartitions(a, b *big.Int) *big.Int {
 func (c *coverage) recordPage(serverID string, page *wire.JournalPage, requestedAt moment, now time.Time) {
 	s := c.sources[serverID]
 	s.hasLoss = s.hasLoss || page.Start != s.cursor
-	s.cursor = page.Start
-	s.cursor.Offset += uint64(len(page.Entries))
+	s.cursor = page.GetEnd()
 	if !page.IsLast() {
 		return
 	}
@@ -231,6 +247,7 @@ func (c *coverage) forgetBefore(since time.Time) {
 		return
 	}
 	c.since = since
+	c.exclusions = slices.DeleteFunc(c.exclusions, func(e exclusion) bool { return !e.To.IsZero() && e.To.Before(since) })
 	c.skews = slices.DeleteFunc(c.skews, func(p skewedPeriod) bool { return p.To.Add(p.Ahead).Before(since) })
 	for name, outages := range c.outages {
 		if c.outages[name] = slices.DeleteFunc(outages, func(o outage) bool { return o.To.Before(since) }); len(c.outages[name]) == 0 {
@@ -242,6 +259,9 @@ func (c *coverage) forgetBefore(since time.Time) {
 // forgetAfter follows a clock that was set back, so that the archive claims nothing about the time after now.
 func (c *coverage) forgetAfter(now time.Time) {
 	c.since = slices.MinFunc([]time.Time{c.since, now}, time.Time.Compare)
+	for index, e := range c.exclusions {
+		c.exclusions[index].From = selectEarlier(e.From, now.Add(-resolutionTime))
+	}
 	var step time.Duration
 	for _, s := range c.sources {
 		step = max(step, s.getReadTime().Sub(now))
@@ -255,56 +275,12 @@ func (c *coverage) forgetAfter(now time.Time) {
 	}
 }
 
-func countToleratedForWrites(clusterMap *cluster.Map) int {
-	return clusterMap.Thresholds().WriteQuorum - 2*clusterMap.Faults - 1
-}
-
-// listCoveredPeriods returns the periods until now in which at most toleratedCount journals of partition are missing.
-func (c *coverage) listCoveredPeriods(partition uint32, toleratedCount int, now time.Time) (covered []history.Interval) {
-	type change struct {
-		at    time.Time
-		count int
-	}
-	var changes []change
-	for _, intervals := range c.listMissingPeriods(partition, now) {
-		for _, interval := range history.JoinIntervals(intervals) {
-			changes = append(changes, change{interval.From, 1}, change{interval.To, -1})
-		}
-	}
-	slices.SortStableFunc(changes, func(a, b change) int { return a.at.Compare(b.at) })
-	missingCount, from := 0, c.since
-	for _, next := range changes {
-		if missingCount <= toleratedCount && next.at.After(from) && from.Before(now) {
-			covered = append(covered, history.Interval{From: from, To: next.at})
-		}
-		from = slices.MaxFunc([]time.Time{from, next.at}, time.Time.Compare)
-		missingCount += next.count
-	}
-	return c.widenGaps(history.JoinIntervals(covered), now)
-}
-
-// listMissingPeriods includes the time since each member's last checkpoint.
-func (c *coverage) listMissingPeriods(partition uint32, now time.Time) map[string][]history.Interval {
-	periods := map[string][]history.Interval{}
-	addPeriod := func(name string, o outage) {
-		if o.Partitions == nil || o.Partitions.Bit(int(partition)) == 1 {
-			periods[name] = append(periods[name], history.Interval{From: o.From, To: o.To})
-		}
-	}
-	for name, outages := range c.outages {
-		for _, o := range outages {
-			addPeriod(name, o)
-		}
-	}
-	for serverID, s := range c.sources {
-		addPeriod(serverID, outage{s.getReadTime(), now.Add(ackSpread), s.partitions})
-	}
-	return periods
-}
-
 func (c *coverage) getStoredForm() storedCoverage {
 	stored := storedCoverage{Since: c.since, Epoch: c.clusterMap.Epoch, Checkpoints: map[string]checkpoint{}, Outages: c.outages}
 	stored.Skews = c.skews
+	stored.Exclusions = c.exclusions
+	stored.UnconfirmedReadsSince = c.unconfirmedReadsSince
+	stored.ChangesSince = c.changesSince
 	for serverID, s := range c.sources {
 		stored.Checkpoints[serverID] = s.checkpoints[0]
 	}

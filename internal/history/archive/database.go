@@ -24,12 +24,16 @@ const (
 	erasureDigestTable = 'd' // -> history.ErasureState.Digest
 	erasureTable       = 'e' // record -> the ETag below which its values are erased, and its generation at that time
 	factTable          = 'f' // record, ETag, factKind, client ID -> time, and for a Commit the epoch of commitTable, unless the key is older
+	changeTable        = 'c' // see change_log.go
+	clientTable        = 'n' // number (4) -> client ID
+	clientReadTable    = 'q' // see read_log.go
+	recordReadTable    = 'r'
 	deferredFetchTable = 'p' // record, ETag -> deferredFetch
 	commitTable        = 't' // time, record, ETag -> an epoch that had begun before the Commit
 	valueTable         = 'v' // record, ETag -> envelope
 	activityTable      = 'x' // see activity_index.go
 
-	formatVersion = 2
+	formatVersion = 3
 
 	etagBytes       = 4*8 + 32
 	versionKeyBytes = 1 + len(wire.RecordID{}) + etagBytes
@@ -53,6 +57,8 @@ type database struct {
 	root      *os.Root // see pinnedDirectory
 	directory string
 	erasures  *erasureState
+	clients   *clientNumbers
+	changeLog *changeLogState
 	// getGeneration returns the last epoch in which a recovery may have dropped versions of a record.
 	getGeneration func(wire.RecordID) uint64
 }
@@ -61,7 +67,8 @@ func openDatabase(
 	directory, clusterID string, getGeneration func(wire.RecordID) uint64, health *health,
 ) (database, storedCoverage, error) {
 	options := &pebble.Options{
-		DisableWAL: true, Logger: pebbleLogger{health}, EventListener: health.newEventListener(),
+		FormatMajorVersion: pebble.FormatTableFormatV6, // Pebble raises the format of an earlier directory.
+		DisableWAL:         true, Logger: pebbleLogger{health}, EventListener: health.newEventListener(),
 		MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, // Two memtables count as part of the cache.
 	}
 	// Writes far outnumber reads, and neither ciphertext nor hashes compress.
@@ -82,7 +89,11 @@ func openDatabase(
 	if err != nil {
 		return database{}, storedCoverage{}, errors.Join(err, pinned.root.Close())
 	}
-	d := database{db, pinned.root, directory, &erasureState{records: map[wire.RecordID]bool{}}, getGeneration}
+	d := database{
+		DB: db, root: pinned.root, directory: directory, getGeneration: getGeneration,
+		erasures: &erasureState{records: map[wire.RecordID]bool{}},
+		clients:  &clientNumbers{numbers: map[string]uint64{}}, changeLog: &changeLogState{},
+	}
 	state := storedState{FormatVersion: formatVersion, ClusterID: clusterID}
 	encoded, err := d.readKey([]byte{stateTable})
 	if encoded != nil {
@@ -97,7 +108,7 @@ func openDatabase(
 		err = d.migrateErasures()
 	}
 	if err == nil {
-		err = d.loadErasures()
+		err = errors.Join(d.loadErasures(), d.loadClientNumbers(), d.loadChangeLogState())
 	}
 	if err != nil {
 		return database{}, storedCoverage{}, errors.Join(err, d.Close())
@@ -151,11 +162,7 @@ func encodeVersionKey(table byte, id versionID) []byte {
 	return appendETag(encodeRecordKey(table, id.record), id.etag)
 }
 
-func (d database) saveState(clusterID string, coverage storedCoverage) error {
-	encoded, err := json.Marshal(storedState{formatVersion, clusterID, coverage})
-	if err != nil {
-		return err
-	}
+func (d database) saveEncodedState(encoded []byte) error {
 	return d.Set([]byte{stateTable}, encoded, pebble.NoSync)
 }
 

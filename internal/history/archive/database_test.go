@@ -114,7 +114,7 @@ func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	db, _, err := openDatabase(directory, "first", getFirstGeneration, newHealth(slog.Default()))
 	f := &databaseFixture{t, db}
 	f.check(err)
-	f.check(db.saveState("first", storedCoverage{}))
+	f.check(db.saveEncodedState([]byte(`{"format_version": 2, "cluster_id": "first"}`)))
 	f.check(db.Flush())
 	f.check(db.Close())
 	if _, _, err := openDatabase(directory, "second", getFirstGeneration, newHealth(slog.Default())); err == nil || !strings.Contains(err.Error(), "belongs to cluster first") {

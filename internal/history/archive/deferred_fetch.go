@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/history/journal"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -46,7 +48,7 @@ func (a *Archive) repeatDeferredFetches(ctx context.Context) error {
 	}
 	var fetches errgroup.Group
 	fetches.SetLimit(deferredFetchConcurrency)
-	for keys.First(); keys.Valid() && ctx.Err() == nil && a.hasRoomForValues(); keys.Next() {
+	for keys.First(); keys.Valid() && ctx.Err() == nil && a.hasCapacityForValues(); keys.Next() {
 		var deferred deferredFetch
 		if err = json.Unmarshal(keys.Value(), &deferred); err != nil {
 			break
@@ -66,8 +68,20 @@ func (a *Archive) repeatDeferredFetches(ctx context.Context) error {
 	return errors.Join(err, fetches.Wait(), keys.Close())
 }
 
-func (a *Archive) hasRoomForValues() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.freeBytes >= minFreeBytesForValues
+func (a *Archive) hasCapacityForValues() bool { return a.freeBytes.Load() >= minFreeBytesForValues }
+
+// findOldestDeferredFetch returns the earliest time of a deferred fetch's write, or zero.
+// It stops at one whose value the servers no longer keep for the archive.
+func (a *Archive) findOldestDeferredFetch() (oldest time.Time, err error) {
+	keys, err := a.database.NewIter(&pebble.IterOptions{LowerBound: []byte{deferredFetchTable}, UpperBound: []byte{deferredFetchTable + 1}})
+	if err != nil {
+		return oldest, err
+	}
+	limit := a.getTime().Add(-journal.ArchiveTimeout)
+	for keys.First(); keys.Valid() && err == nil && (oldest.IsZero() || oldest.After(limit)); keys.Next() {
+		var deferred deferredFetch
+		err = json.Unmarshal(keys.Value(), &deferred)
+		oldest = selectEarlier(cmp.Or(oldest, deferred.NotBefore.Time), deferred.NotBefore.Time)
+	}
+	return oldest, errors.Join(err, keys.Close())
 }

@@ -59,6 +59,9 @@ func (d pinnedDirectory) Open(path string, options ...vfs.OpenOption) (vfs.File,
 }
 
 func (d pinnedDirectory) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if filepath.Ext(path) == ".sst" {
+		d.health.waitForNextAttempt()
+	}
 	file, err := d.createFile(path, category)
 	if err != nil || !isManifestPath(path) {
 		return file, err

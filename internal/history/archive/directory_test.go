@@ -34,7 +34,7 @@ func TestVolumeThatIsMountedUnderARunningArchiveStaysUnchanged(t *testing.T) {
 	opened := g.waitUntilOpen(s)
 	g.check(os.Rename(mountPoint, mountPoint+".hidden"))
 	g.check(os.Rename(volume, mountPoint))
-	g.check(opened.database.saveState("test", storedCoverage{}))
+	g.check(opened.saveState())
 	flushed, err := opened.database.AsyncFlush()
 	g.check(err)
 	select {

@@ -80,7 +80,8 @@ func TestReadIsMergedOnlyIntoARecentEvent(t *testing.T) {
 	for _, elapsed := range readAt {
 		for _, server := range g.clusterMap.Servers {
 			entry := wire.JournalEntry{Event: wire.EventRead, Record: testRecord, ClientID: "ward"}
-			if a.tally.addAccessReport(g.clusterMap, server.ID, &entry, startTime.Add(elapsed)) {
+			origin := pageOrigin{clusterMap: g.clusterMap, serverID: server.ID, now: startTime.Add(elapsed)}
+			if a.shards[0].tally.addAccessReport(&origin, newAccessKey(&entry), &entry) {
 				listedAt = append(listedAt, elapsed)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	fetchConcurrency = 256
+	fetchConcurrency = 512
 	// While maxFetchBacklog values are due, no journal is read. The rest of the queue takes the pages that are under way.
 	maxFetchBacklog     = 1 << 12
 	maxQueuedFetchCount = 1 << 16
@@ -18,22 +18,23 @@ const (
 	maxLateFetchCount = 1 << 10
 )
 
-// isFetchDueLocked reports whether c is the fact at which the archive fetches the value of its version.
-func (a *Archive) isFetchDueLocked(c confirmation) bool {
+// isFetchDue reports whether c is the fact at which the archive fetches the value of its version.
+func (a *Archive) isFetchDue(c confirmation) bool {
 	// A version that may have been sent before an erasure is stored only with its Commit.
 	return c.kind == factStored || (c.kind == factCommitted && a.database.mayPrecedeErasure(c.notBefore.Time))
 }
 
-func (a *Archive) queueFetchLocked(stored confirmation) {
-	if a.freeBytes < minFreeBytesForValues {
+func (a *Archive) queueFetch(stored confirmation) {
+	if !a.hasCapacityForValues() {
 		a.deferFetch(stored)
 		return
 	}
+	a.beginFetch(stored)
 	select {
 	case a.fetches <- stored:
-		a.fetchCount[stored.record]++
 	default:
 		a.deferFetch(stored)
+		a.endFetch(stored)
 	}
 }
 
@@ -49,20 +50,37 @@ func (a *Archive) runFetches(ctx context.Context) {
 }
 
 func (a *Archive) completeFetch(ctx context.Context, stored confirmation) {
-	defer a.endFetch(stored.record)
+	defer a.endFetch(stored)
 	if isSettled := a.archiveValue(ctx, stored); !isSettled {
 		a.deferFetch(stored)
 	}
 }
 
-func (a *Archive) endFetch(record wire.RecordID) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.valueAddedAt[record] = time.Now()
-	a.fetchCount[record]--
-	if a.fetchCount[record] == 0 {
-		delete(a.fetchCount, record)
+func (a *Archive) beginFetch(stored confirmation) {
+	a.fetchMutex.Lock()
+	defer a.fetchMutex.Unlock()
+	a.fetchCount[stored.record]++
+	a.openFetchCounts[stored.notBefore.Time]++
+}
+
+func (a *Archive) endFetch(stored confirmation) {
+	a.fetchMutex.Lock()
+	defer a.fetchMutex.Unlock()
+	a.valueAddedAt[stored.record] = time.Now()
+	decrementCount(a.fetchCount, stored.record)
+	decrementCount(a.openFetchCounts, stored.notBefore.Time)
+}
+
+func decrementCount[Key comparable](counts map[Key]int, key Key) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
 	}
+}
+
+func (a *Archive) isFetching(record wire.RecordID) bool {
+	a.fetchMutex.Lock()
+	defer a.fetchMutex.Unlock()
+	return a.fetchCount[record] > 0
 }
 
 // archiveValue reports whether the archive has the value, or the members have said that it is gone.
@@ -76,7 +94,10 @@ func (a *Archive) archiveValue(ctx context.Context, stored confirmation) (isSett
 	round := a.newFetchRound(stored)
 	if value := round.waitForValue(ctx, round.isGone); value != nil || round.hasEnded() {
 		cancel()
-		return a.storeValue(stored, value) || (value == nil && round.isGone())
+		if value == nil && !round.isGone() {
+			return false
+		}
+		return a.storeValue(stored, value)
 	}
 	// A few members may still have the value of a write that has failed.
 	isStarted := a.lateFetches.TryGo(func() error {
@@ -87,19 +108,19 @@ func (a *Archive) archiveValue(ctx context.Context, stored confirmation) (isSett
 	})
 	if !isStarted {
 		cancel()
+		a.lostValueCount.Add(1)
 	}
 	return true
 }
 
-// storeValue does nothing with a nil value.
-func (a *Archive) storeValue(stored confirmation, value []byte) (isStored bool) {
+// storeValue counts a nil value as lost.
+func (a *Archive) storeValue(stored confirmation, value []byte) (isSettled bool) {
 	if value == nil {
-		return false
+		a.lostValueCount.Add(1)
+		return true
 	}
-	a.mutex.Lock()
-	a.fetchCount[stored.record]++ // See flushValues.
-	a.mutex.Unlock()
-	defer a.endFetch(stored.record)
+	a.beginFetch(stored) // See flushValues.
+	defer a.endFetch(stored)
 	err := a.database.addValue(stored.versionID, stored.notBefore.Time, value)
 	if err != nil {
 		a.health.recordError(fmt.Errorf("store a value of record %v: %w", stored.record, err))

@@ -30,6 +30,7 @@ type testGroup struct {
 	// answerFetch, unless nil, replaces the reply of the member with an index. A nil reply is silence.
 	answerFetch  func(index int, request *wire.Request) *wire.Reply
 	clockOffsets [10]atomic.Int64 // from the host's clock, in nanoseconds
+	uptime       atomic.Int64     // the monotonic clock of every member, in nanoseconds
 }
 
 var (
@@ -63,8 +64,13 @@ func (g *testGroup) Call(ctx context.Context, server cluster.Server, request *wi
 	if request.Kind == wire.KindFetch {
 		return &wire.Reply{Value: g.values[request.Versions[0].Digest]}, nil
 	}
-	clocks := wire.Clocks{UnixMicro: uint64(time.Now().Add(time.Duration(g.clockOffsets[index].Load())).UnixMicro())}
-	return &wire.Reply{Status: wire.StatusOK, Journal: g.journals[index].ReadPage(*request.Journal), Clocks: clocks}, nil
+	return g.answerJournalRequest(wire.ArchiveName{}, index, request), nil
+}
+
+func (g *testGroup) answerJournalRequest(sender wire.ArchiveName, index int, request *wire.Request) *wire.Reply {
+	reply := g.journals[index].AnswerRequest(time.Duration(g.uptime.Load()), sender, request)
+	reply.Clocks.UnixMicro = uint64(time.Now().Add(time.Duration(g.clockOffsets[index].Load())).UnixMicro())
+	return reply
 }
 
 func (g *testGroup) Read(_ context.Context, record wire.RecordID, _ register.ReadOptions) (register.ReadResult, error) {

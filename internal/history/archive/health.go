@@ -14,7 +14,7 @@ import (
 const (
 	// errorReportPeriod is how long an error counts. Pebble repeats a failed compaction after 30 s.
 	errorReportPeriod = 45 * time.Second
-	// errorDelay separates Pebble's attempts, which it repeats without a delay of its own.
+	// errorDelay separates Pebble's attempts to write a table, which it repeats without a delay of its own.
 	errorDelay = time.Second
 	// maxFlushTime is the duration after which a periodic flush counts as stalled.
 	maxFlushTime = 30 * time.Second
@@ -32,6 +32,7 @@ type health struct {
 	corruption     error
 	lastError      error
 	lastErrorAt    time.Time
+	nextAttemptAt  time.Time // errorDelay after the last failed flush or compaction
 	flushStartedAt time.Time // zero between the periodic flushes
 }
 
@@ -120,12 +121,23 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	select {}
 }
 
+// newEventListener has no listener that waits, because Pebble may hold its mutex during the call.
 func (h *health) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		DataCorruption: h.recordCorruption,
 		BackgroundError: func(err error) {
 			h.recordError(err)
-			time.Sleep(errorDelay)
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			h.nextAttemptAt = time.Now().Add(errorDelay)
 		},
 	}
+}
+
+// waitForNextAttempt precedes the creation of a table, for which Pebble has released its mutex.
+func (h *health) waitForNextAttempt() {
+	h.mutex.Lock()
+	delay := time.Until(h.nextAttemptAt)
+	h.mutex.Unlock()
+	time.Sleep(delay)
 }

@@ -15,7 +15,7 @@ func TestScanListsEachRecordThatWasReadSinceATime(t *testing.T) {
 	since := startTime.Add(12 * time.Hour)
 	for record, delays := range map[byte][]time.Duration{1: {-time.Hour}, 2: {-time.Hour, 0, time.Hour}, 3: {2 * day}, 4: {time.Hour}} {
 		for _, delay := range delays {
-			f.check(f.addEvents(appendAccessEvents(nil, access{wire.EventRead, wire.RecordID{record}, "ward"}, since.Add(delay))))
+			f.check(f.addReads([]loggedRead{{wire.RecordID{record}, "ward", since.Add(delay).UnixNano()}}))
 		}
 		if record != 4 {
 			f.check(f.addValue(versionID{record: wire.RecordID{record}}, startTime, make([]byte, maxPageBytes)))

@@ -22,9 +22,7 @@ const (
 // It records the call as a read by callerID.
 func (a *Archive) Query(ctx context.Context, callerID string, query history.Query) (history.Page, error) {
 	calledAt := a.getTime()
-	if err := a.database.addEvents(appendAccessEvents(nil, access{wire.EventRead, query.Record, callerID}, calledAt)); err != nil {
-		return history.Page{}, err
-	}
+	a.logRead(loggedRead{query.Record, callerID, calledAt.UnixNano()})
 	var covered []history.Interval
 	if !query.IsContinuation {
 		covered = a.waitForRecord(ctx, query.Record, calledAt)
@@ -32,9 +30,16 @@ func (a *Archive) Query(ctx context.Context, callerID string, query history.Quer
 	query.Limit = min(query.Limit, maxPageEntryCount)
 	page, err := a.database.readPage(query)
 	page.Covered = covered
-	page.IsCurrent = endsAfter(covered, calledAt)
+	page.IsCurrent = history.EndsAfter(covered, calledAt)
 	// After a crash, the journals supply the facts again, but the servers may no longer have the values.
 	return page, errors.Join(err, a.flushValues(query.Record))
+}
+
+func (a *Archive) takeSnapshot(since time.Time) *coverageSnapshot {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.updateMapLocked()
+	return a.coverage.takeSnapshot(since, a.getTime())
 }
 
 // waitForRecord returns the record's covered periods once those reach calledAt and no value is due, or maxQueryDelay after calledAt.
@@ -42,12 +47,10 @@ func (a *Archive) waitForRecord(ctx context.Context, record wire.RecordID, calle
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay-a.getTime().Sub(calledAt))
 	defer cancel()
 	for {
-		a.mutex.Lock()
-		clusterMap := a.updateMapLocked()
-		covered = a.coverage.listCoveredPeriods(clusterMap.GetPartition(record), countToleratedForWrites(clusterMap), a.getTime())
-		isFetching := a.fetchCount[record] > 0
-		a.mutex.Unlock()
-		if (endsAfter(covered, calledAt) && !isFetching) || !clock.Sleep(ctx, queryCheckInterval) {
+		snapshot := a.takeSnapshot(time.Time{})
+		covered = snapshot.listRecordPeriods(record, listPeriodsCoveredForWrites)
+		isCurrent := history.EndsAfter(covered, calledAt) || !snapshot.getFollowedRanges().Contains(record.GetRange())
+		if (isCurrent && !a.isFetching(record)) || !clock.Sleep(ctx, queryCheckInterval) {
 			return covered
 		}
 	}
@@ -98,13 +101,16 @@ func (a *Archive) ExchangeErasureState(request history.ErasureState) (history.Er
 func (a *Archive) ScanValues(ctx context.Context, query history.ScanQuery) (history.ScanPage, error) {
 	if !query.ReadSince.IsZero() {
 		if query.Cursor == nil {
-			a.waitForSubjects(ctx, []history.Subject{{Index: history.ReadsByClient}})
+			a.waitForSubjects(ctx, []history.Subject{{Index: history.ReadsByClient}}, a.getTime())
+		}
+		if err := a.writeLogs(); err != nil {
+			return history.ScanPage{}, err
 		}
 		return a.database.scanReadRecords(query, a.findFirstDay(query.ReadSince), a.getTime())
 	}
 	if query.BeginsErasure {
 		// The waits let the scan find a write that has just failed, so that the erasure also excludes it on the servers.
-		a.waitForSubjects(ctx, []history.Subject{{Index: history.WritesByClient}})
+		a.waitForSubjects(ctx, []history.Subject{{Index: history.WritesByClient}}, a.getTime())
 		clock.Sleep(ctx, pollInterval)
 		if err := a.database.beginErasure(a.getTime()); err != nil {
 			return history.ScanPage{}, err
@@ -115,14 +121,18 @@ func (a *Archive) ScanValues(ctx context.Context, query history.ScanQuery) (hist
 
 // ListActivity answers once the archive can have read the entries that precede the call.
 func (a *Archive) ListActivity(ctx context.Context, query history.ActivityQuery) (history.Activity, error) {
-	var covered []history.Interval
-	var isCurrent bool
+	var ranges []history.RangeCoverage
 	if query.Cursor == nil {
-		covered, isCurrent = a.waitForSubjects(ctx, query.Subjects)
+		ranges = a.waitForSubjects(ctx, query.Subjects, query.Since)
+	}
+	if err := a.writeLogs(); err != nil {
+		return history.Activity{}, err
 	}
 	activity, err := a.database.readActivity(query, a.findFirstDay(query.Since), a.getTime())
-	activity.Covered = covered
-	activity.IsCurrent = isCurrent
+	common := history.MergeCoverage(ranges, query.ListRanges())
+	activity.Ranges = ranges
+	activity.Covered = common.Covered
+	activity.IsCurrent = common.IsCurrent
 	activity.ListsAllAnnouncements = true
 	return activity, err
 }
@@ -133,59 +143,19 @@ func (a *Archive) findFirstDay(since time.Time) time.Time {
 	return slices.MaxFunc([]time.Time{a.coverage.since, since}, time.Time.Compare)
 }
 
-// waitForSubjects returns the periods that are covered for subjects once those reach the call, or after maxQueryDelay.
-func (a *Archive) waitForSubjects(ctx context.Context, subjects []history.Subject) (covered []history.Interval, isCurrent bool) {
+// waitForSubjects returns the coverage of subjects from about since on, once that reaches the call in each range that
+// the archive follows, or after maxQueryDelay.
+func (a *Archive) waitForSubjects(ctx context.Context, subjects []history.Subject, since time.Time) (ranges []history.RangeCoverage) {
 	calledAt := a.getTime()
+	since = selectEarlier(since, calledAt).Add(-history.RepetitionPeriod)
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay)
 	defer cancel()
-	for !isCurrent && clock.Sleep(ctx, pollInterval) {
-		covered = a.listPeriodsCoveredFor(subjects)
-		isCurrent = endsAfter(covered, calledAt)
+	for isCurrent := false; !isCurrent && clock.Sleep(ctx, pollInterval); {
+		snapshot := a.takeSnapshot(since)
+		ranges = history.GroupRanges(snapshot.listSubjectPeriods(subjects), calledAt)
+		isCurrent = !slices.ContainsFunc(ranges, func(group history.RangeCoverage) bool {
+			return !group.IsCurrent && !group.Ranges.Intersect(snapshot.getFollowedRanges()).IsEmpty()
+		})
 	}
-	return covered, isCurrent
-}
-
-func endsAfter(periods []history.Interval, at time.Time) bool {
-	return len(periods) > 0 && !periods[len(periods)-1].To.Before(at)
-}
-
-// listPeriodsCoveredFor returns the periods that are covered in every partition in which subjects can have an event.
-func (a *Archive) listPeriodsCoveredFor(subjects []history.Subject) []history.Interval {
-	clusterMap := a.network.Map()
-	toleratedCount := countToleratedForWrites(clusterMap)
-	var partitions []uint32
-	needsAllPartitions := false
-	for _, subject := range subjects {
-		if subject.Index == history.ReadsOfRecord || subject.Index == history.ReadsByClient {
-			toleratedCount = 0 // A read may have reached only 2b+1 members.
-		}
-		var record wire.RecordID
-		needsAllPartitions = needsAllPartitions || subject.Index != history.ReadsOfRecord || record.UnmarshalText([]byte(subject.Name)) != nil
-		partitions = append(partitions, clusterMap.GetPartition(record))
-	}
-	now := a.getTime()
-	covered := []history.Interval{{To: now}}
-	for partition := range uint32(clusterMap.PartitionCount) {
-		if needsAllPartitions || slices.Contains(partitions, partition) {
-			a.mutex.Lock()
-			periods := a.coverage.listCoveredPeriods(partition, toleratedCount, now)
-			a.mutex.Unlock()
-			covered = intersectPeriods(covered, periods)
-		}
-	}
-	return covered
-}
-
-// intersectPeriods takes and returns ascending periods that do not overlap.
-func intersectPeriods(a, b []history.Interval) (common []history.Interval) {
-	for len(a) > 0 && len(b) > 0 {
-		if b[0].To.Before(a[0].To) {
-			a, b = b, a
-		}
-		if from := slices.MaxFunc([]time.Time{a[0].From, b[0].From}, time.Time.Compare); from.Before(a[0].To) {
-			common = append(common, history.Interval{From: from, To: a[0].To})
-		}
-		a = a[1:]
-	}
-	return common
+	return ranges
 }

@@ -65,7 +65,10 @@ type measurement struct {
 // Only the replies of a write quorum can overrule the host's clock.
 func (c *serverClock) measureOffset(ctx context.Context, network Network) (measurement, error) {
 	clusterMap, startedAt := network.Map(), time.Now()
-	offsets := collectOffsets(ctx, network, clusterMap, startedAt)
+	offsets := askRandomGroup(ctx, clusterMap, func(ctx context.Context, index uint16) (time.Duration, bool) {
+		offset, err := fetchOffset(ctx, network, clusterMap, index, startedAt)
+		return offset, err == nil
+	})
 	if len(offsets) <= 2*clusterMap.Faults {
 		return measurement{}, errClocksUnknown
 	}
@@ -90,28 +93,30 @@ func (c *serverClock) measureOffset(ctx context.Context, network Network) (measu
 	return measured, nil
 }
 
-// collectOffsets returns the results of fetchOffset for the members of a random group that answer in time.
-func collectOffsets(ctx context.Context, network Network, clusterMap *cluster.Map, startedAt time.Time) (offsets []time.Duration) {
+// askRandomGroup returns the valid results of askMember for those members of a random group that answer in time.
+func askRandomGroup[Result any](
+	ctx context.Context, clusterMap *cluster.Map, askMember func(ctx context.Context, index uint16) (Result, bool),
+) (results []Result) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
 	var mutex sync.Mutex
 	for _, index := range clusterMap.GetGroup(rand.Uint32N(uint32(clusterMap.PartitionCount))) {
 		requests.Go(func() {
-			offset, err := fetchOffset(ctx, network, clusterMap, index, startedAt)
-			if err != nil {
+			result, isValid := askMember(ctx, index)
+			if !isValid {
 				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			offsets = append(offsets, offset)
-			if len(offsets) == clusterMap.Thresholds().WriteQuorum {
+			results = append(results, result)
+			if len(results) == clusterMap.Thresholds().WriteQuorum {
 				time.AfterFunc(lateReplyTimeout, cancel)
 			}
 		})
 	}
 	requests.Wait()
-	return offsets
+	return results
 }
 
 // fetchOffset returns how far the server's clock is ahead of the host's wall clock at startedAt.

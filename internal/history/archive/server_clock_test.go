@@ -62,7 +62,7 @@ func TestCoverageClaimsNothingAfterAClockThatWasSetBack(t *testing.T) {
 	now := startTime.Add(8 * time.Second)
 	c.forgetAfter(now)
 	later := now.Add(time.Second)
-	if covered := c.listCoveredPeriods(0, 0, later); len(covered) == 0 || endsAfter(covered, later) {
+	if covered := c.listCoveredPeriods(0, 0, later); len(covered) == 0 || history.EndsAfter(covered, later) {
 		t.Errorf("the covered periods are %v, expected that they end at %v", covered, now)
 	}
 }
@@ -145,7 +145,7 @@ func TestCorrectedHostClockLeavesNoWideGap(t *testing.T) {
 		t.Errorf("the covered periods are %v, although the archive may have begun a day later", covered)
 	}
 	c.recordMeasurement(measurement{isHostStepped: true}, now)
-	if covered := c.listCoveredPeriods(0, 3, now); !endsAfter(covered, now) {
+	if covered := c.listCoveredPeriods(0, 3, now); !history.EndsAfter(covered, now) {
 		t.Errorf("the covered periods are %v after the correction, expected that they end at %v", covered, now)
 	}
 }

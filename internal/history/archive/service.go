@@ -133,3 +133,12 @@ func (s *Service) Execute(ctx context.Context, request func(*Archive) (any, erro
 		return nil, s.describeError(s.health.checkResponsive())
 	}
 }
+
+// GetStatistics returns false while the archive is not open.
+func (s *Service) GetStatistics() (Statistics, bool) {
+	opened, err := s.getArchive()
+	if err != nil {
+		return Statistics{}, false
+	}
+	return opened.GetStatistics(), true
+}

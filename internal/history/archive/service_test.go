@@ -113,7 +113,7 @@ func TestArchiveThatCannotWriteIsReportedAndDelaysNoStop(t *testing.T) {
 	s, stopService := g.startService(directory)
 	opened := g.waitUntilOpen(s)
 	g.check(os.Rename(directory, directory+".moved"))
-	g.check(opened.database.saveState("test", storedCoverage{})) // The next flush must create a file.
+	g.check(opened.saveState()) // The next flush must create a file.
 	g.waitForProblem(s, "no such file")
 	stopService()
 	if queryService(t.Context(), s, testRecord) == nil {

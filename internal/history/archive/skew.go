@@ -89,7 +89,7 @@ func (c *coverage) widenGaps(covered []history.Interval, now time.Time) (remaini
 	for _, gap := range gaps {
 		widened := c.widenGap(gap)
 		outside := []history.Interval{{To: widened.From}, {From: widened.To, To: covered[len(covered)-1].To}}
-		remaining = intersectPeriods(remaining, outside)
+		remaining = history.IntersectIntervals(remaining, outside)
 	}
 	// A gap must not pass for the time before the archive's start, which is no reason to call a history incomplete.
 	if len(gaps) > 1 && (len(remaining) == 0 || remaining[0].From.After(covered[0].To)) {

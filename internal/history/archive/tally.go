@@ -2,8 +2,11 @@ package archive
 
 import (
 	"cmp"
+	"hash/maphash"
 	"iter"
 	"slices"
+	"strings"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -12,13 +15,20 @@ import (
 
 // This file votes on the journals' entries. It does no I/O.
 
-// maxOpenReportCount bounds the memory that one server's reports take until others confirm them.
-const maxOpenReportCount = 1 << 17
-
 // versionID names one value of one record.
 type versionID struct {
 	record wire.RecordID
 	etag   wire.Version
+}
+
+// versionKey is a short form of a versionID. Its seed is secret, and only two versions of one record could collide.
+type versionKey struct {
+	record   wire.RecordID
+	etagHash uint64
+}
+
+func (id versionID) getKey() versionKey {
+	return versionKey{id.record, maphash.Comparable(accessSeeds[0], id.etag)}
 }
 
 // fact is a statement about a version that b+1 members support, so that it is true.
@@ -102,13 +112,25 @@ type confirmation struct {
 
 // tally keeps each version's votes until the second call of expireVotes.
 type tally struct {
-	current, previous map[versionID]*versionVotes
+	current, previous map[versionKey]*versionVotes
 	accesses          accessTally
-	openReportCounts  map[string]int // by server ID
+	openReports       *openReports
+	reporters         []reporter
+	reporterIndexes   map[string]uint16 // by server ID
+	lastReporterIndex uint16
 }
 
-func newTally() *tally {
-	return &tally{current: map[versionID]*versionVotes{}, accesses: newAccessTally(), openReportCounts: map[string]int{}}
+func newTally(counts *openReports) *tally {
+	return &tally{
+		current: map[versionKey]*versionVotes{}, accesses: newAccessTally(),
+		openReports: counts, reporterIndexes: map[string]uint16{},
+	}
+}
+
+func (t *tally) isCommitted(id versionID) bool {
+	key := id.getKey()
+	votes := cmp.Or(t.current[key], t.previous[key])
+	return votes != nil && slices.Contains(votes.facts, fact{kind: factCommitted})
 }
 
 // isMember decides whose reports count. Any number of the servers outside the record's group may lie.
@@ -119,16 +141,17 @@ func isMember(clusterMap *cluster.Map, record wire.RecordID, serverID string) bo
 
 func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confirmation) {
 	id := versionID{r.Record, r.Version.ETag()}
-	votes, isCurrent := t.current[id]
+	key := id.getKey()
+	votes, isCurrent := t.current[key]
 	if !isCurrent {
-		votes = cmp.Or(t.previous[id], &versionVotes{})
+		votes = cmp.Or(t.previous[key], &versionVotes{})
 	}
 	if !votes.hasOpenFact(&r) || isRedundant(votes.reports, &r) || !isMember(clusterMap, r.Record, r.serverID) {
 		return nil
 	}
 	if !isCurrent { // Each new report renews the votes, so that a liar's early one cannot make the correct ones expire early.
-		delete(t.previous, id)
-		t.current[id] = votes
+		delete(t.previous, key)
+		t.current[key] = votes
 	}
 	if votes.reports == nil {
 		votes.reports = make([]report, 0, 2*clusterMap.Faults+1)
@@ -136,8 +159,9 @@ func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confir
 	if len(votes.facts)+len(votes.reports) == 0 || r.notBefore.Time.Before(votes.notBefore.Time) {
 		votes.notBefore = r.notBefore
 	}
+	r.ClientID = strings.Clone(r.ClientID) // The original is a part of its page.
 	votes.reports = append(votes.reports, r)
-	t.openReportCounts[r.serverID]++
+	t.countOpenReport(r.serverID, 1)
 	for f := range votes.listOpenFacts(&r) {
 		requiredCount := clusterMap.Faults + 1
 		if f.kind == factTime {
@@ -179,9 +203,12 @@ func selectSupporters(clusterMap *cluster.Map, reports []report, f fact, require
 	for index := range reports {
 		r := &reports[index]
 		isSameServer := func(other *report) bool { return other.serverID == r.serverID }
-		if r.supports(f) && !slices.ContainsFunc(selected, isSameServer) && isMember(clusterMap, r.Record, r.serverID) {
+		if r.supports(f) && !slices.ContainsFunc(selected, isSameServer) {
 			selected = append(selected, r)
 		}
+	}
+	if len(selected) >= requiredCount {
+		selected = slices.DeleteFunc(selected, func(r *report) bool { return !isMember(clusterMap, r.Record, r.serverID) })
 	}
 	if len(selected) < requiredCount {
 		return nil
@@ -206,7 +233,7 @@ func (t *tally) dropReports(votes *versionVotes, isDropped func(*report) bool) {
 	kept := votes.reports[:0]
 	for index := range votes.reports {
 		if r := &votes.reports[index]; isDropped(r) {
-			t.openReportCounts[r.serverID]--
+			t.countOpenReport(r.serverID, -1)
 		} else {
 			kept = append(kept, *r)
 		}
@@ -216,15 +243,11 @@ func (t *tally) dropReports(votes *versionVotes, isDropped func(*report) bool) {
 	}
 }
 
-func (t *tally) expireVotes() {
+func (t *tally) expireVotes(now time.Time) {
 	for _, votes := range t.previous {
 		t.dropReports(votes, func(*report) bool { return true })
 	}
-	t.expireAccesses()
+	t.expireAccesses(now)
 	t.previous = t.current
-	t.current = make(map[versionID]*versionVotes, len(t.previous))
-}
-
-func (t *tally) hasRoomFor(serverID string) bool {
-	return t.openReportCounts[serverID] < maxOpenReportCount
+	t.current = make(map[versionKey]*versionVotes, len(t.previous))
 }

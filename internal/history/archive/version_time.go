@@ -13,10 +13,10 @@ const maxObservedPeriod = time.Minute
 
 // boundReportTime moves the time of r into the period in which its journal has got that entry, if it lies outside.
 // Only the host's clock and a group's median together overrule a server.
-func (a *Archive) boundReportTime(r *report, now time.Time) {
+func (a *Archive) boundReportTime(r *report, origin *pageOrigin) {
+	now, agreesWithHost := origin.now, origin.agreesWithHost
 	// The clocks may have been set back since a checkpoint of an earlier process.
 	hasLowerBound := r.notBefore.Time.After(a.startedAt)
-	agreesWithHost := a.clock.agreesWithHost()
 	r.isUnobserved = !agreesWithHost || !hasLowerBound || now.Sub(r.notBefore.Time) > maxObservedPeriod
 	switch {
 	case !agreesWithHost:

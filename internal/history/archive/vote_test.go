@@ -19,6 +19,7 @@ var startTime = time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)
 
 func newTestMap(t *testing.T, serverCount int) *cluster.Map {
 	spec := cluster.Map{ClusterID: "test", Faults: 2, GroupSize: 10, PartitionCount: 16, RecordIDCheck: make([]byte, 16)}
+	spec.Epoch, spec.BallotEpoch, spec.Release8Epoch = 1, 1, 1
 	for index := range serverCount {
 		name := fmt.Sprintf("s%02d", index)
 		spec.Servers = append(spec.Servers, cluster.Server{ID: name, Site: name, Address: name + ":1"})
@@ -31,7 +32,7 @@ func newTestMap(t *testing.T, serverCount int) *cluster.Map {
 }
 
 func TestServersOutsideTheGroupConfirmNothing(t *testing.T) {
-	clusterMap, votes := newTestMap(t, 20), newTally()
+	clusterMap, votes := newTestMap(t, 20), newTally(&openReports{})
 	entry := wire.JournalEntry{Event: wire.EventOriginal, ClientID: "thief", Version: wire.Version{Counter: 1}}
 	group := clusterMap.GetGroup(clusterMap.GetPartition(entry.Record))
 	for index, server := range clusterMap.Servers {
@@ -50,7 +51,7 @@ func TestServersOutsideTheGroupConfirmNothing(t *testing.T) {
 }
 
 func TestLiarsCannotMoveTheTime(t *testing.T) {
-	clusterMap, votes := newTestMap(t, 10), newTally()
+	clusterMap, votes := newTestMap(t, 10), newTally(&openReports{})
 	var times []uint64
 	for index, unixNano := range []uint64{1, 2, 1000, 1001, 1002, 1003} {
 		entry := wire.JournalEntry{Event: wire.EventOriginal, ClientID: "ward", UnixNano: unixNano, Version: wire.Version{Counter: 1}}
@@ -60,7 +61,7 @@ func TestLiarsCannotMoveTheTime(t *testing.T) {
 			}
 		}
 	}
-	if !slices.Equal(times, []uint64{1000}) || len(votes.current[versionID{etag: wire.Version{Counter: 1}}].reports) != 0 {
+	if !slices.Equal(times, []uint64{1000}) || len(votes.current[versionID{etag: wire.Version{Counter: 1}}.getKey()].reports) != 0 {
 		t.Errorf("the confirmed times are %v, expected only 1000 and no open report", times)
 	}
 }
@@ -140,11 +141,11 @@ func (m *model) runArchive(t *testing.T) {
 			t.Fatal(err)
 		}
 		m.coverage = newCoverage(stored, m.clusterMap, m.now)
-		m.tally = newTally()
+		m.tally = newTally(&openReports{})
 		m.expiresAt = m.now.Add(resolutionTime)
 	}
 	if !m.now.Before(m.expiresAt) {
-		m.tally.expireVotes()
+		m.tally.expireVotes(m.now)
 		m.expiresAt = m.now.Add(resolutionTime)
 	}
 	for index, description := range m.clusterMap.Servers {
@@ -228,12 +229,16 @@ func TestOutagesOfOneServerAreBoundedAndNeverShrink(t *testing.T) {
 }
 
 func TestReadIsConfirmedOnceByMoreThanTheLiars(t *testing.T) {
-	clusterMap, votes := newTestMap(t, 20), newTally()
-	read := wire.JournalEntry{Event: wire.EventRead, ClientID: "ward"}
+	clusterMap, votes := newTestMap(t, 20), newTally(&openReports{})
+	read, now := wire.JournalEntry{Event: wire.EventRead, ClientID: "ward"}, startTime
+	expireVotes := func() {
+		now = now.Add(resolutionTime)
+		votes.expireVotes(now)
+	}
 	group := clusterMap.GetGroup(clusterMap.GetPartition(read.Record))
 	addReport := func(index uint16, entry wire.JournalEntry, expected bool) {
 		t.Helper()
-		if isConfirmed := votes.addAccessReport(clusterMap, clusterMap.Servers[index].ID, &entry, startTime); isConfirmed != expected {
+		if isConfirmed := votes.addAccessReport(&pageOrigin{clusterMap: clusterMap, serverID: clusterMap.Servers[index].ID, now: now}, newAccessKey(&entry), &entry); isConfirmed != expected {
 			t.Fatalf("the report %+v of server %d returned %t, expected %t", entry, index, isConfirmed, expected)
 		}
 	}
@@ -245,19 +250,27 @@ func TestReadIsConfirmedOnceByMoreThanTheLiars(t *testing.T) {
 	}
 	addReport(group[2], wire.JournalEntry{Event: wire.EventRead, ClientID: "other"}, false)
 	addReport(group[2], wire.JournalEntry{Event: wire.EventAnnouncement, ClientID: "ward"}, false)
-	votes.expireVotes()
+	expireVotes()
 	addReport(group[2], read, true)
 	for _, index := range group {
 		addReport(index, read, false)
 	}
-	votes.expireVotes()
-	votes.expireVotes()
-	for serverID, count := range votes.openReportCounts {
-		if count != 0 {
-			t.Errorf("%s has %d open reports after all have expired", serverID, count)
+	expireVotes()
+	expireVotes()
+	for _, reporter := range votes.reporters {
+		if count := reporter.openReportCount.Load(); count != 0 {
+			t.Errorf("%s has %d open reports after all have expired", reporter.serverID, count)
 		}
 	}
 	for position, index := range group {
 		addReport(index, read, position == clusterMap.Faults)
 	}
+}
+
+// listCoveredPeriods returns the periods until now in which at most toleratedCount journals of partition are missing.
+func (c *coverage) listCoveredPeriods(partition uint32, toleratedCount int, now time.Time) []history.Interval {
+	rule := func(s *coverageSnapshot, missing []*missingPeriod) []history.Interval {
+		return s.listTolerablePeriods(missing, toleratedCount)
+	}
+	return c.takeSnapshot(time.Time{}, now).listRecordPeriods(c.clusterMap.GetFirstRecordID(partition), rule)
 }

@@ -19,6 +19,9 @@ const (
 	// Capacity is the number of entries that a Journal keeps. A read has one, and a write about three.
 	Capacity = 1 << 19
 
+	// maxScannedEntryCount bounds the time for which one page delays the server's requests.
+	maxScannedEntryCount = 8 * wire.MaxJournalEntryCount
+
 	chunkEntryCount = 1 << 10
 	chunkCount      = Capacity/chunkEntryCount + 1 // One is being filled.
 )
@@ -30,6 +33,7 @@ type Responder = interface{ Respond(reply *wire.Reply) }
 // first ReadPage, so a server without an archive spends neither time nor memory on it.
 type Journal struct {
 	isRecording atomic.Bool
+	readers     readers
 
 	mutex sync.Mutex
 	end   wire.JournalCursor
@@ -150,6 +154,11 @@ func (j *Journal) appendEntry(event wire.JournalEvent, clientID string, record *
 
 // ReadPage returns the entries from cursor on, or from the oldest one if the journal does not have that position.
 func (j *Journal) ReadPage(cursor wire.JournalCursor) *wire.JournalPage {
+	return j.readRanges(cursor, wire.AllRecordRanges)
+}
+
+// readRanges is ReadPage for the records in ranges.
+func (j *Journal) readRanges(cursor wire.JournalCursor, ranges wire.RecordRanges) *wire.JournalPage {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if j.chunks == nil {
@@ -161,34 +170,47 @@ func (j *Journal) ReadPage(cursor wire.JournalCursor) *wire.JournalPage {
 	if cursor.JournalID != j.end.JournalID || cursor.Offset < oldestOffset || cursor.Offset > j.end.Offset {
 		cursor = wire.JournalCursor{JournalID: j.end.JournalID, Offset: oldestOffset}
 	}
-	page := &wire.JournalPage{Start: cursor}
-	page.Entries = make([]wire.JournalEntry, min(j.end.Offset-cursor.Offset, wire.MaxJournalEntryCount))
-	for count := 0; count < len(page.Entries); {
-		offset := cursor.Offset + uint64(count)
-		count += j.getChunk(offset).copyEntries(page.Entries[count:], int(offset%chunkEntryCount))
+	scanLimit := min(j.end.Offset, cursor.Offset+maxScannedEntryCount)
+	endOffset, selectedCount := cursor.Offset, 0
+	for ; endOffset < scanLimit && selectedCount < wire.MaxJournalEntryCount; endOffset++ {
+		if ranges.Contains(j.getChunk(endOffset).entries[endOffset%chunkEntryCount].record.GetRange()) {
+			selectedCount++
+		}
+	}
+	page := &wire.JournalPage{Start: cursor, Entries: make([]wire.JournalEntry, 0, selectedCount)}
+	page.SkippedCount = uint32(int(endOffset-cursor.Offset) - selectedCount)
+	page.HasMore = endOffset < j.end.Offset
+	for offset := cursor.Offset; offset < endOffset; {
+		firstIndex := offset % chunkEntryCount
+		count := min(endOffset-offset, chunkEntryCount-firstIndex)
+		page.Entries = j.getChunk(offset).appendEntries(page.Entries, int(firstIndex), int(count), ranges)
+		offset += count
 	}
 	return page
 }
 
-// copyEntries returns the number of entries from firstIndex on that it has copied to output.
-func (c *chunk) copyEntries(output []wire.JournalEntry, firstIndex int) int {
-	count := min(len(output), len(c.entries)-firstIndex)
+// appendEntries appends those of the count entries from firstIndex on whose records are in ranges.
+// output must have the capacity for them.
+func (c *chunk) appendEntries(output []wire.JournalEntry, firstIndex, count int, ranges wire.RecordRanges) []wire.JournalEntry {
 	var previous entry
 	if firstIndex > 0 {
 		previous = c.entries[firstIndex-1]
 	}
 	firstByte := previous.clientIDEnd
 	clientIDs := string(c.clientIDs[firstByte:c.entries[firstIndex+count-1].clientIDEnd])
-	for index, next := range c.entries[firstIndex : firstIndex+count] {
-		copied := &output[index]
-		copied.Event = next.event
-		copied.Record = next.record
-		copied.ClientID = clientIDs[previous.clientIDEnd-firstByte : next.clientIDEnd-firstByte]
-		if next.versionEnd > previous.versionEnd {
-			copied.Version = c.versions[previous.versionEnd].Version
-			copied.UnixNano = c.versions[previous.versionEnd].unixNano
+	for _, next := range c.entries[firstIndex : firstIndex+count] {
+		if ranges.Contains(next.record.GetRange()) {
+			output = output[:len(output)+1]
+			copied := &output[len(output)-1]
+			copied.Event = next.event
+			copied.Record = next.record
+			copied.ClientID = clientIDs[previous.clientIDEnd-firstByte : next.clientIDEnd-firstByte]
+			if next.versionEnd > previous.versionEnd {
+				copied.Version = c.versions[previous.versionEnd].Version
+				copied.UnixNano = c.versions[previous.versionEnd].unixNano
+			}
 		}
 		previous = next
 	}
-	return count
+	return output
 }

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"slices"
 	"testing"
 
 	"pickett.example/maskstore/internal/pki"
@@ -100,6 +101,39 @@ func TestReplacedValueThatItsWriterHasTriedToStoreIsAnOriginal(t *testing.T) {
 		journal.RecordRequest(access.Principal{ID: "ward"}, &request, discardingResponder{}).Respond(&wire.Reply{Status: wire.StatusOK})
 		if entries := journal.ReadPage(start).Entries; len(entries) != 1 || entries[0].Event != expected {
 			t.Errorf("with IsOriginal = %v the entries are %+v, expected the event %v", isOriginal, entries, expected)
+		}
+	}
+}
+
+func TestPagesOfSomeRangesSpanTheWholeJournal(t *testing.T) {
+	const entryCount = 3 * maxScannedEntryCount
+	for _, rangeCount := range []int{1, 100, wire.RecordRangeCount} {
+		var journal Journal
+		cursor := journal.ReadPage(wire.JournalCursor{}).Start
+		request := wire.Request{Kind: wire.KindFollowJournal, Journal: &cursor, Follow: &wire.FollowRequest{}}
+		for index := range rangeCount {
+			request.Follow.Ranges.Add(index)
+		}
+		var expected, actual []wire.JournalEntry
+		for offset := range entryCount {
+			entry := wire.JournalEntry{Event: wire.EventRead, ClientID: "ward-42"[:offset%8], Record: wire.RecordID{byte(offset), byte(offset >> 8)}}
+			journal.RecordRequest(access.Principal{ID: entry.ClientID}, &wire.Request{Kind: wire.KindRead, Record: entry.Record}, nil)
+			if entry.Record.GetRange() < rangeCount {
+				expected = append(expected, entry)
+			}
+		}
+		for isLast := false; !isLast; {
+			var reply wire.Reply
+			frame := wire.AppendReply(nil, journal.AnswerRequest(0, wire.ArchiveName{}, &request))
+			if err := wire.DecodeReply(frame[wire.HeaderBytes:], &reply); err != nil || reply.Journal.Start != cursor {
+				t.Fatalf("the page for %v is %+v with error %v, expected that start", cursor, reply.Journal.Start, err)
+			}
+			actual = append(actual, reply.Journal.Entries...)
+			cursor = reply.Journal.GetEnd()
+			isLast = reply.Journal.IsLast()
+		}
+		if !slices.Equal(actual, expected) || cursor.Offset != entryCount {
+			t.Errorf("%d ranges have %d entries up to offset %d, expected %d up to %d", rangeCount, len(actual), cursor.Offset, len(expected), entryCount)
 		}
 	}
 }

@@ -76,6 +76,7 @@ var permittedSenders = [256]senders{
 	wire.KindEndorse: repairAgent,
 	wire.KindAdmit:   repairAgent,
 
+	wire.KindFollowJournal:     repairAgent,
 	wire.KindReadJournal:       repairAgent,
 	wire.KindExchangePositions: repairAgent,
 

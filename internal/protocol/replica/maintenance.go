@@ -58,7 +58,7 @@ func (r *Replica) Maintain(now time.Duration) error {
 		// One superseded value keeps a whole compacted segment on the disk.
 		r.retention.expireVersions(now + r.options.Retention*9/10)
 	}
-	r.retention.expireVersions(now)
+	r.retention.expireArchivedVersions(now, r.options.GetArchiveLag)
 	r.subscriptions.expire(now)
 	r.turns.Expire(now)
 	r.trimChunkIndex(now)

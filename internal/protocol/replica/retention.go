@@ -14,6 +14,9 @@ import (
 // retainedOverheadBytes is the memory that one retained version takes besides its value.
 const retainedOverheadBytes = 448
 
+// maxUnarchivedDiskBytes bounds the superseded values that stay on the disk only because an archive may lack them.
+const maxUnarchivedDiskBytes = 256 << 20
+
 // heldVersion is a version whose value is on disk or, if its location is zero, in payload.
 type heldVersion struct {
 	storedVersion
@@ -138,12 +141,23 @@ func (t *retention) removeVersion(record wire.RecordID, stored storedVersion) {
 	}
 }
 
-// expireVersions drops every version whose retention has ended. It unlocks after
-// each one, so that a Commit never waits for more than that.
-func (t *retention) expireVersions(now time.Duration) {
+// expireVersions drops every version whose retention has ended.
+func (t *retention) expireVersions(now time.Duration) { t.expireArchivedVersions(now, nil) }
+
+// expireArchivedVersions is expireVersions, but keeps the versions that an archive may lack. getArchiveLag may be nil.
+// It unlocks after each version, so that a Commit never waits for more than that.
+func (t *retention) expireArchivedVersions(now time.Duration, getArchiveLag func(now time.Duration) time.Duration) {
+	archivedUntil := now
+	if getArchiveLag != nil {
+		archivedUntil -= getArchiveLag(now)
+	}
 	for isExpired := true; isExpired; {
 		t.mutex.Lock()
-		if isExpired = len(t.blocks) > 0 && t.blocks[0][0].expiresAt <= now; isExpired {
+		limit := archivedUntil
+		if t.diskBytes > maxUnarchivedDiskBytes {
+			limit = now
+		}
+		if isExpired = len(t.blocks) > 0 && t.blocks[0][0].expiresAt <= limit; isExpired {
 			t.dropOldest()
 		}
 		t.mutex.Unlock()

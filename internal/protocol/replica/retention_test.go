@@ -42,3 +42,30 @@ func TestRetentionKeepsVersionsWithOneHashApart(t *testing.T) {
 	}
 	requireEqual(t, "the bytes in use", f.retention.usedBytes, 0)
 }
+
+func TestSupersededVersionStaysUntilItIsArchived(t *testing.T) {
+	options, archiveLag := newOptions(t), time.Minute
+	options.GetArchiveLag = func(time.Duration) time.Duration { return archiveLag }
+	f := startFixture(t, options)
+	version := wire.Version{Counter: 1}
+	f.retention.addVersion(0, wire.RecordID{}, heldVersion{storedVersion: storedVersion{version: version}})
+	isRetainedAt := func(now time.Duration) bool {
+		requireEqual(t, "the error of Maintain", f.Maintain(now), nil)
+		return f.retention.findVersion(wire.RecordID{}, version).version == version
+	}
+	requireEqual(t, "the retention while an archive lags", isRetainedAt(archiveLag), true)
+	archiveLag = time.Second
+	requireEqual(t, "the retention once it has caught up", isRetainedAt(time.Minute), false)
+}
+
+func TestUnarchivedVersionsExpireAboveTheDiskLimit(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	version := wire.Version{Counter: 1}
+	f.retention.addVersion(0, wire.RecordID{}, heldVersion{storedVersion: storedVersion{version: version}})
+	f.retention.diskBytes += maxUnarchivedDiskBytes + 1
+	for now, expected := range []wire.Version{version, {}} {
+		f.retention.expireArchivedVersions(time.Duration(now)*f.retention.duration, func(time.Duration) time.Duration { return time.Minute })
+		requireEqual(t, "the retained version", f.retention.findVersion(wire.RecordID{}, version).version, expected)
+	}
+	f.retention.diskBytes = 0
+}

@@ -16,6 +16,7 @@ var (
 	ballotRequests = []Request{
 		{Kind: KindQuery, Minimum: exclusiveBallot, ValueChoice: ValueHighest, TableChoice: TableSmall, AsksLoad: true, AsksClocks: true},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, IsBlind: true},
+		{Kind: KindFollowJournal, Journal: &JournalCursor{JournalID: 1}, Follow: &FollowRequest{Ranges: AllRecordRanges, Lag: 1e9}},
 		{Kind: KindReadJournal, Journal: &JournalCursor{JournalID: 1}, AsksClocks: true},
 		{Kind: KindPrepare, Minimum: exclusiveBallot, Cursor: MaxVersion, TicketID: 7, MinTurn: time.Millisecond},
 		{Kind: KindStore, Version: editedVersion, Value: []byte("value"), Table: []byte("table"), HighestRound: 301},

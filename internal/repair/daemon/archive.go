@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/history/archive"
 	"pickett.example/maskstore/internal/pki"
@@ -22,6 +24,9 @@ func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
 	listActivity := func(ctx context.Context, a *archive.Archive, _ string, query history.ActivityQuery) (any, error) {
 		return a.ListActivity(ctx, query)
 	}
+	listChanges := func(ctx context.Context, a *archive.Archive, _ string, query history.ChangeQuery) (any, error) {
+		return a.ListChanges(ctx, query)
+	}
 	eraseValues := func(ctx context.Context, a *archive.Archive, _ string, erasures []history.Erasure) (any, error) {
 		return len(erasures), a.Erase(ctx, erasures)
 	}
@@ -34,6 +39,7 @@ func (d *daemon) addArchiveRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+history.ErasureStatePath, newArchiveHandler(d, exchangeErasureState, pki.RoleAdmin))
 	mux.Handle("POST "+history.ScanPath, newArchiveHandler(d, scanValues, pki.RoleAdmin))
 	mux.Handle("POST "+history.ActivityPath, newArchiveHandler(d, listActivity, pki.RoleAdmin))
+	mux.Handle("POST "+history.ChangesPath, newArchiveHandler(d, listChanges, pki.RoleClient))
 	mux.Handle("POST "+history.QueryPath, newArchiveHandler(d, queryArchive, pki.RoleClient))
 	mux.Handle("POST "+history.ErasurePath, newArchiveHandler(d, eraseValues, pki.RoleAdmin))
 }
@@ -88,4 +94,25 @@ func (d *daemon) checkArchive() error {
 		return nil
 	}
 	return d.archive.CheckHealth()
+}
+
+var (
+	archiveLagMetric   = newMetric("archive_lag_seconds", "Age of the oldest write that the archive still has to confirm or fetch.")
+	archiveShareMetric = newMetric("archive_share_ratio", "Fraction of the records that the archive follows.")
+	archiveLossMetric  = newMetric("archive_losses_total", "Replaced values, and parts of journals, that the servers dropped first.", "kind")
+)
+
+func (d *daemon) collectArchiveMetrics(metrics chan<- prometheus.Metric) {
+	if d.archive == nil {
+		return
+	}
+	statistics, isOpen := d.archive.GetStatistics()
+	if !isOpen {
+		return
+	}
+	metrics <- prometheus.MustNewConstMetric(archiveLagMetric, prometheus.GaugeValue, statistics.Lag.Seconds())
+	metrics <- prometheus.MustNewConstMetric(archiveShareMetric, prometheus.GaugeValue, statistics.Share)
+	for kind, count := range map[string]int64{"value": statistics.LostValueCount, "journal": statistics.JournalOverflowCount} {
+		metrics <- prometheus.MustNewConstMetric(archiveLossMetric, prometheus.CounterValue, float64(count), kind)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/history/archive"
 	"pickett.example/maskstore/internal/monitor"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
 )
 
@@ -54,6 +55,8 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	if configuration.ArchiveDirectory != "" {
 		retention := time.Duration(configuration.ArchiveRetentionDays) * 24 * time.Hour
 		options := archive.Options{Directory: configuration.ArchiveDirectory, Retention: retention, Logger: logger}
+		identity := d.Credentials.Identity()
+		options.Name = wire.ArchiveName{ID: identity.ID, Site: identity.Site}
 		d.archive = archive.StartService(ctx, d.coordinator, options)
 		defer d.archive.WaitUntilClosed()
 	}

@@ -64,6 +64,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		isArchiveFailing = 1
 	}
 	sendGauge(archiveMetric, isArchiveFailing)
+	c.collectArchiveMetrics(metrics)
 
 	report := c.getReport()
 	sendGauge(undecidedMetric, len(report.Undecided))
