@@ -33,6 +33,9 @@ var (
 	// ErrConflict means that the record was not at the expected version, or that a patch does not apply.
 	// The write had no effect, and never will.
 	ErrConflict = records.ErrConflict
+	// ErrErased means that a write names a record that the administrator has erased. No write changes it again.
+	// If the write overlapped the erasure, the error may also match ErrOutcomeUnknown.
+	ErrErased = register.ErrErased
 	// ErrVersionLost means that a watched record's version is below one that the watch has seen. Either
 	// that version is of another record or cluster, or a recovery from lost disks has lost it.
 	ErrVersionLost = records.ErrVersionLost

@@ -61,6 +61,8 @@ func getExitCode(err error) int {
 	case isUsageError(err), errors.Is(err, maskstore.ErrInvalidKey), errors.Is(err, maskstore.ErrInvalidPatch),
 		errors.Is(err, maskstore.ErrValueTooLarge), errors.Is(err, maskstore.ErrInvalidActor):
 		return exitUsage
+	case errors.Is(err, maskstore.ErrErased):
+		return exitConflict
 	case errors.Is(err, maskstore.ErrOutcomeUnknown):
 		return exitOutcomeUnknown
 	case errors.Is(err, maskstore.ErrUnavailable):

@@ -60,6 +60,7 @@ var issueTypes = map[string]string{
 	problemForbidden.Code:            "forbidden",
 	problemNotFound.Code:             "not-found",
 	problemUnknownPatient.Code:       "not-found",
+	problemErased.Code:               "deleted",
 	problemNotSupported.Code:         "not-supported",
 	problemNotAcceptable.Code:        "not-supported",
 	problemUnknownRoute.Code:         "not-supported",

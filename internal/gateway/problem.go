@@ -36,6 +36,7 @@ var (
 	problemPatchConflict        = newProblem(http.StatusConflict, "patch_conflict")
 	problemVersionLost          = newProblem(http.StatusConflict, "version_lost")
 	problemVersionNotKept       = newProblem(http.StatusGone, "version_not_kept")
+	problemErased               = newProblem(http.StatusGone, "erased")
 	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
 	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
@@ -70,6 +71,8 @@ func convertError(err error) *problem {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, maskstore.ErrErased):
+		kind = problemErased
 	case errors.Is(err, maskstore.ErrOutcomeUnknown):
 		kind = problemOutcomeUnknown
 	case errors.Is(err, maskstore.ErrUnavailable):

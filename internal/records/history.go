@@ -136,6 +136,9 @@ func (s *Store) readHistory(
 			return s.queryArchives(ctx, query, func(history.Page) bool { return false })
 		},
 		OpenVersion: func(archived history.Entry) (Record, error) {
+			if current.IsErased() {
+				return Record{}, ErrVersionNotKept
+			}
 			return s.openArchivedVersion(ctx, id, request.Key, archived, limit, rules)
 		},
 	}
@@ -254,6 +257,9 @@ func (s *Store) readArchivedVersion(
 	current, err := s.readRecord(ctx, id, key, limit)
 	if current.Version.String() == text || (err != nil && !errors.Is(err, ErrUndecryptable)) {
 		return current, err
+	}
+	if current.IsErased() {
+		return Record{}, ErrVersionNotKept
 	}
 	query := history.Query{Record: id, Highest: version.ETag(), Limit: 1}
 	copy(query.Highest.Digest[8:], wire.MaxETag.Digest[:])

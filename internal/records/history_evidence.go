@@ -117,7 +117,7 @@ func (e HistoryEvidence) describeVersion(archived history.Entry) (HistoryEntry, 
 	}
 	record, err := e.OpenVersion(archived)
 	switch {
-	case archived.IsErased:
+	case archived.IsErased, e.Current.IsErased():
 		entry.Content = ContentErased
 	case err == nil:
 		entry.addContent(record)

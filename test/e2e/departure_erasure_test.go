@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
@@ -89,7 +90,7 @@ func TestRepetitionAdoptsAnErasureThatPrecedesEveryValue(t *testing.T) {
 	const key = "note"
 	c, _ := startArchivedCluster(t)
 	c.cli.putValue(key, "erased")
-	c.cli.requireExit(0, "erase", "--key", key, "--yes")
+	c.cli.eraseWithoutSignature(erasure.Request{Keys: []string{key}})
 	cli, target := c.moveToNewCluster()
 	// Release 0.6.0 has left the old cluster's erasures without tombstones, and the archives without a digest.
 	logPath := filepath.Join(target.cluster.Directory, "admin", "erasures.json")

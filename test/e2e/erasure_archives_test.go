@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
@@ -46,7 +47,7 @@ func TestArchiveThatHasMissedAnErasureServesNoErasedValue(t *testing.T) {
 	f.putArchivedValue(otherKey, "current")
 	volume := filepath.Join(t.TempDir(), "volume")
 	f.restartArchive(0, func(directory string) { requireNoError(t, os.Rename(directory, volume)) })
-	f.cli.requireExit(0, "erase", "--patient", "1", "--yes")
+	f.cli.eraseWithoutSignature(erasure.Request{PatientIDs: []string{"1"}})
 	f.cli.requireExit(0, "erase", "status")
 	f.restartArchive(0, func(directory string) {
 		requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(volume, directory)))
@@ -156,6 +157,8 @@ func TestMoveToANewClusterRepeatsTheErasures(t *testing.T) {
 		}
 	}
 	cli.requireValue("Patient/3/note", "first")
+	cli.requireExit(6, "delete", "Patient/1/Condition")
+	cli.requireExit(6, "delete", "Patient/2/Patient")
 
 	// A new archive needs the target's tombstones, although the old cluster's log has replaced the target's.
 	oldLog, err := os.ReadFile(filepath.Join(old.cluster.Directory, "admin", "erasures.json"))
@@ -177,11 +180,12 @@ func (f historyFixture) requireNoValues(key string, versions []maskstore.Version
 }
 
 func TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue(t *testing.T) {
+	// Only keys with unsigned tombstones get new values between their erasures.
 	_, archived := startArchivedCluster(t)
 	f := newErasureFixture(archived, 1)
 	random := rand.New(rand.NewPCG(1, 0))
 	keys := []string{"letter", "Patient/1/note"}
-	erasureFlags := [][]string{{"--key", keys[0]}, {"--patient", "1"}}
+	requests := []erasure.Request{{Keys: keys[:1]}, {PatientIDs: []string{"1"}}}
 	versions, erasedVersions := map[string][]maskstore.Version{}, map[string][]maskstore.Version{}
 	ciphertexts, erasedCiphertexts := map[string]string{}, map[string]string{}
 	var volumes []string
@@ -206,7 +210,7 @@ func TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue(t *testing.T) {
 			volumes = append(volumes, t.TempDir())
 			f.restartArchive(archiveIndex, func(directory string) { requireNoError(t, os.CopyFS(volumes[len(volumes)-1], os.DirFS(directory))) })
 		case operation < 4:
-			f.cli.requireExit(0, append([]string{"erase", "--yes"}, erasureFlags[keyIndex]...)...)
+			f.cli.eraseWithoutSignature(requests[keyIndex])
 			erasedVersions[key] = slices.Clone(versions[key])
 			for ciphertext, ownerKey := range ciphertexts {
 				if ownerKey == key {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
 )
@@ -49,9 +50,10 @@ func TestRecoverRepeatsErasuresBeforeItAdmitsClients(t *testing.T) {
 		cancel()
 	}
 	readers.Wait()
-	c.cli.putValue(keys[0], "new")
+	if _, err := c.client.Put(t.Context(), keys[0], []byte("new")); !errors.Is(err, maskstore.ErrErased) {
+		t.Errorf("error = %v, expected ErrErased", err)
+	}
 	c.cli.requireExit(0, "recover")
-	c.cli.requireValue(keys[0], "new")
 }
 
 // s1ops-3
@@ -61,7 +63,7 @@ func TestRecoverWithAnOlderLogOfErasuresDeletesNoNewValue(t *testing.T) {
 	for range 3 {
 		c.cli.putValue("note", "erased")
 	}
-	c.cli.requireExit(0, "erase", "--key", "note", "--yes")
+	c.cli.eraseWithoutSignature(erasure.Request{Keys: []string{"note"}})
 	logPath := filepath.Join(c.Directory, "admin", "erasures.json")
 	olderLog, err := os.ReadFile(logPath)
 	requireNoError(t, err)
@@ -88,4 +90,27 @@ func TestDamagedListOfErasuresIsReplacedDuringASuspension(t *testing.T) {
 	c.cli.requireExit(0, "recover", "--accept-data-loss")
 	c.cli.requireValue("note", "kept")
 	requireSubstrings(t, c.cli.requireExit(0, "erase", "status").stdout, `"1"`)
+}
+
+func TestRestoreRepeatsAnErasureThatOnlyTheBackupHas(t *testing.T) {
+	c, f := startArchivedCluster(t)
+	const key = "Patient/1/note"
+	f.putArchivedValue(key, "erased")
+	copies := c.copyDisks()
+	c.cli.requireExit(0, "erase", "--patient", "1", "--yes")
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.cli.requireExit(0, "export", backupPath)
+	logPaths, err := filepath.Glob(filepath.Join(c.Directory, "admin", "erasures.json*"))
+	requireNoError(t, err)
+	for _, path := range logPaths {
+		requireNoError(t, os.Remove(path))
+	}
+	c.recoverFromCopies(copies)
+	c.cli.requireExit(0, "restore", backupPath)
+	c.cli.requireExit(3, "get", key)
+	c.cli.requireExit(6, "delete", key)
+	c.cli.requireExit(0, "erase", "status")
+	if count := f.countEarlierValues(key); count != 0 {
+		t.Errorf("the history has %d values, expected none", count)
+	}
 }

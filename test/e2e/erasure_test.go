@@ -10,6 +10,12 @@ import (
 	"testing"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/bulk/bulktest"
+	"pickett.example/maskstore/internal/clinical/erasure"
+	"pickett.example/maskstore/internal/clinical/fhirimport"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/testutil/clustertest"
 )
@@ -53,6 +59,10 @@ func TestErasureThroughEveryInterface(t *testing.T) {
 		t.Errorf("GetVersion: error = %v, expected ErrVersionNotKept", err)
 	}
 	for _, key := range []string{listKey, "Patient/42/Patient", "Patient/42/note", "Patient/42/deleted", "letter"} {
+		requireSubstrings(t, cli.requireExit(6, "delete", key).stderr, "is erased")
+		if _, err := f.client.Put(t.Context(), key, []byte("{}")); !errors.Is(err, maskstore.ErrErased) {
+			t.Errorf("Put of %s: error = %v, expected ErrErased", key, err)
+		}
 		cli.requireExit(3, "get", key)
 		for _, entry := range f.readWholeHistory(key).Entries {
 			if entry.Content == maskstore.ContentValue {
@@ -73,6 +83,19 @@ func startArchivedCluster(t *testing.T) (editedCluster, historyFixture) {
 	f.client = f.openClient()
 	f.waitUntilCovered()
 	return editedCluster{Cluster: cluster, t: t, cli: commandLine{t, cluster.AdminConfigPath()}, client: f.client}, f
+}
+
+// eraseWithoutSignature erases as release 0.7.0 did, so that clients can write the keys again.
+func (c commandLine) eraseWithoutSignature(request erasure.Request) {
+	configuration, err := config.LoadClient(c.configPath)
+	requireNoError(c.t, err)
+	admin, err := bulk.Open(c.t.Context(), configuration, bulk.Options{}, coordinator.Options{})
+	requireNoError(c.t, err)
+	defer admin.Close()
+	bulktest.UseUnsignedTombstones(admin)
+	eraser := erasure.Eraser{Cluster: admin, Ledgers: &fhirimport.Cluster{Cluster: admin}, LogPath: erasure.GetLogPath(configuration)}
+	_, err = eraser.Erase(c.t.Context(), request)
+	requireNoError(c.t, err)
 }
 
 // countEarlierValues returns the number of values in the history of key, without the current one.

@@ -12,7 +12,6 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // eraseWithoutFirstVolume runs the command while the first archive has an empty directory, and stops the second archive.
@@ -38,21 +37,19 @@ func TestOutdatedArchiveServesNoErasedPatientInTheFormerChart(t *testing.T) {
 }
 
 func TestModifiedClientReadsNoErasedValueFromAnOutdatedArchive(t *testing.T) {
-	knownbug.ExpectFailure(t, "outdated-archive", "has returned an erased value", func(t *testing.T) {
-		c, f := startArchivedCluster(t)
-		erased := f.putArchivedValue("letter", "secret").String()
-		c.eraseWithoutFirstVolume(f, "--key", "letter")
-		configuration, err := config.LoadClient(c.ClientConfigPath())
-		requireNoError(t, err)
-		client, err := bulk.Open(t.Context(), configuration, bulk.Options{}, coordinator.Options{})
-		requireNoError(t, err)
-		defer client.Close()
-		query := history.Query{Record: client.Keyring.GetRecordID("letter"), Highest: wire.MaxETag, Limit: 10, IsContinuation: true}
-		agentClient, agents := client.Coordinator.GetAgentClient()
-		answer, _ := history.Client{AgentClient: agentClient, Agents: agents}.Query(t.Context(), query, func(history.Page) bool { return true })
-		entries := answer.Merge().Entries // A refusal has none.
-		if slices.ContainsFunc(entries, func(entry history.Entry) bool { return entry.ETag.String() == erased && entry.Stored != nil }) {
-			t.Error("the archive has returned an erased value to a client's own query")
-		}
-	})
+	c, f := startArchivedCluster(t)
+	erased := f.putArchivedValue("letter", "secret").String()
+	c.eraseWithoutFirstVolume(f, "--key", "letter")
+	configuration, err := config.LoadClient(c.ClientConfigPath())
+	requireNoError(t, err)
+	client, err := bulk.Open(t.Context(), configuration, bulk.Options{}, coordinator.Options{})
+	requireNoError(t, err)
+	defer client.Close()
+	query := history.Query{Record: client.Keyring.GetRecordID("letter"), Highest: wire.MaxETag, Limit: 10, IsContinuation: true}
+	agentClient, agents := client.Coordinator.GetAgentClient()
+	answer, _ := history.Client{AgentClient: agentClient, Agents: agents}.Query(t.Context(), query, func(history.Page) bool { return true })
+	entries := answer.Merge().Entries // A refusal has none.
+	if slices.ContainsFunc(entries, func(entry history.Entry) bool { return entry.ETag.String() == erased && entry.Stored != nil }) {
+		t.Error("the archive has returned an erased value to a client's own query")
+	}
 }

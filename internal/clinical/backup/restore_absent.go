@@ -55,7 +55,7 @@ func (r *recordRestorer) createRecord(ctx context.Context, record bulk.Record, o
 	err = r.replaceVersion(ctx, wire.Version{}, records.RestoredValue{
 		Plaintext: restored.AttachToSuccessor(record.Plaintext, wire.Version{}), Requests: record.Requests, Guard: prepareWrite,
 	})
-	hadNoEffect := errors.Is(err, register.ErrUnavailable) || errors.Is(err, records.ErrConflict)
+	hadNoEffect := errors.Is(err, register.ErrUnavailable) || errors.Is(err, records.ErrConflict) || errors.Is(err, register.ErrErased)
 	if hadNoEffect && !errors.Is(err, register.ErrOutcomeUnknown) {
 		return false, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -203,13 +204,20 @@ func (r FileRestore) findSourceLog(source *Backup) (string, error) {
 // only those erasures count as finished which precede every record of the backup. A restore then needs no clock.
 func (c *Cluster) beginErasureSnapshot(ctx context.Context, options bulk.Options) func(bulk.Record) bulk.Record {
 	initial, readErr := (&bulk.StateStore{Cluster: c.Cluster, Options: options}).ReadErasures(ctx)
+	// After a failure the backup lacks some of these, and only the administrator's log shows that they are final.
+	final, _ := (&erasure.Eraser{Cluster: c.Cluster, Options: options}).FindFinal(ctx, initial)
 	return func(record bulk.Record) bulk.Record {
-		if record.Key != bulk.ErasuresKey || record.Deleted || record.IsOmitted || readErr != nil {
+		if record.Key != bulk.ErasuresKey || record.Deleted || record.IsOmitted {
 			return record
 		}
 		scanned, _, err := bulk.DecodeState[bulk.Erasures](record.Plaintext)
-		snapshot := initial.Merge(scanned.WithFinishTime(0))
-		snapshot.PrecedesBackup = true
+		snapshot := scanned.Merge(bulk.Erasures{}) // It has none of the fields that only an export may set.
+		if readErr == nil {
+			snapshot = initial.Merge(scanned.WithFinishTime(0))
+			snapshot.PrecedesBackup = true
+		}
+		snapshot.FinalKeys = slices.Sorted(maps.Keys(final.Keys))
+		snapshot.FinalPatients = slices.Sorted(maps.Keys(final.Patients))
 		if value, encodeErr := bulk.EncodeState(&snapshot); err == nil && encodeErr == nil {
 			record.Value = value
 		}

@@ -51,7 +51,7 @@ func (r *recordRestorer) restoreRecord(ctx context.Context, record bulk.Record, 
 		if errors.Is(err, register.ErrOutcomeUnknown) && difference.IsReplaced {
 			unconfirmed = difference
 		}
-		if errors.Is(err, records.ErrConflict) {
+		if errors.Is(err, records.ErrConflict) || errors.Is(err, register.ErrErased) {
 			mayBePending = false // the slot of every earlier proposal is decided
 			continue
 		}
@@ -74,6 +74,9 @@ func confirmReplacement(unconfirmed, found Difference) Difference {
 
 func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record, overwrite, mayBePending bool) (Difference, error) {
 	current, err := r.Records.Read(ctx, record.Key)
+	if current.IsErased() {
+		return Difference{Key: record.Key, Reason: string(bulk.OutcomeErased)}, err
+	}
 	isFiltered := false
 	if !hasSameValue(current, record) { // See LedgerGuard.ListErasedLeftovers for the other case.
 		record.Plaintext, isFiltered = r.guard.RemoveErasedEntries(record.Plaintext)

@@ -5,11 +5,13 @@ package bulk
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -42,6 +44,8 @@ type Cluster struct {
 	ClusterID   string
 	// ScanRecords is visitRecords, or nil if the identity may not list records.
 	ScanRecords func(context.Context, Options, func(envelope.Plaintext) error) error
+	// EraseRecord stores the signed tombstone of key, and returns its ETag. It is nil without the authority key.
+	EraseRecord func(ctx context.Context, key string) (wire.Version, error)
 	// Archives returns the client of the archives. It is nil in a cluster without servers.
 	Archives func() history.Client
 	// FetchValueKeys adds the published keys to Keyring. It is nil in a cluster without servers.
@@ -72,6 +76,20 @@ func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Id
 	}
 	c.FetchValueKeys = last.FetchValueKeys
 	return c
+}
+
+// EnableErasures sets c.EraseRecord. c is a result of NewCluster.
+func (c *Cluster) EnableErasures(loadAuthority func() (*pki.Authority, error)) {
+	store, loadOnce := c.Records.(StorePool)[0].(*records.Store), sync.OnceValues(loadAuthority)
+	c.EraseRecord = func(ctx context.Context, key string) (wire.Version, error) {
+		authority, err := loadOnce()
+		if err != nil {
+			return wire.Version{}, err
+		}
+		return RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {
+			return store.Erase(ctx, key, authority.Key())
+		})
+	}
 }
 
 // ReadIfDecryptable returns only the version of a record that does not decrypt.

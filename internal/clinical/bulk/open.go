@@ -34,5 +34,9 @@ func Open(ctx context.Context, configuration config.Client, options Options, con
 		coordinators = append(coordinators, next)
 		connection.Logger = nil // the others would repeat its warnings
 	}
-	return NewCluster(store, keyring, credentials.Identity(), coordinators...), nil
+	c := NewCluster(store, keyring, credentials.Identity(), coordinators...)
+	if configuration.Admin != nil {
+		c.EnableErasures(configuration.LoadAuthority)
+	}
+	return c, nil
 }

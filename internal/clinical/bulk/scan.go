@@ -56,6 +56,9 @@ func (c *Cluster) ReadRegisters(ctx context.Context, ids []wire.RecordID, timeou
 		readCtx, cancel := context.WithTimeout(ctx, timeout)
 		record, err := c.Records.ReadByID(readCtx, id)
 		cancel()
+		if record.IsErased() { // The list of erasures has its key.
+			return Record{}, err
+		}
 		if err == nil && record.Deleted && record.Key == "" && firstErr == nil {
 			// Release 0.2.0 could write such a tombstone on an auxiliary register, so a later ID may still be the record.
 			fallback = NewRecord(record)

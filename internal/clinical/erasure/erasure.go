@@ -19,10 +19,10 @@ import (
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
-	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // ErrNeedsAdministrator means that a command of this package was started without the administrator's configuration.
@@ -129,7 +129,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 	if err := request.Validate(); err != nil {
 		return result, err
 	}
-	if e.ScanRecords == nil || e.LogPath == "" {
+	if e.ScanRecords == nil || e.EraseRecord == nil || e.LogPath == "" {
 		return result, ErrNeedsAdministrator
 	}
 	log, unlock, err := e.lockLog(ctx)
@@ -140,6 +140,9 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 	listed, err := e.newStore().ReadErasures(ctx)
 	if err != nil {
 		return result, err
+	}
+	if e.Store != nil && !e.Store.Map().RequiresRelease8() { // The read has fetched the latest map.
+		return result, cluster.ErrErasureNeedsUpgrade
 	}
 	log.Erasures = log.Erasures.Merge(listed)
 	if err := e.checkTargets(ctx, request, log.Erasures); err != nil {
@@ -170,7 +173,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (result Result, err
 			remainderErr = e.addStateKeys(ctx, &log, state, found)
 		}
 		// A key that reads as never written may have a failed or lost write, whose value an archive keeps.
-		return cmp.Or(e.writeTombstones(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys), nil), remainderErr)
+		return cmp.Or(e.eraseRecords(ctx, &log, slices.Concat(result.Keys, request.listKnownKeys(), state.ListKeys)), remainderErr)
 	}
 	if result.ArchiveCount, err = e.destroyData(ctx, &log, erasures, deleteRecords, false); err != nil {
 		return result, err
@@ -288,13 +291,6 @@ func (e *Eraser) addPendingKeys(log *erasureLog, keys []string) error {
 	return e.saveLog(*log)
 }
 
-// writeTombstones takes the originals of the tombstones that it repeats, or nil.
-func (e *Eraser) writeTombstones(ctx context.Context, log *erasureLog, keys []string, originals map[string]replacedTombstone) error {
-	return e.deleteRecords(ctx, log, keys, func(ctx context.Context, key string, current records.Record) (wire.Version, error) {
-		return e.writeTombstone(ctx, key, current, log.Erasures.HasChartKey(key), originals[key].Version)
-	})
-}
-
 // deleteRecords logs the version that writeTombstone returns for each key. It deletes the
 // Patient lists first, because the FHIR API takes a known patient's absent list for an empty one.
 func (e *Eraser) deleteRecords(
@@ -324,32 +320,5 @@ func (e *Eraser) deleteRecords(
 	return cmp.Or(err, e.saveLog(*log))
 }
 
-// writeTombstone also replaces a tombstone, so that no interrupted write can take effect later.
-// Unlike a client's deletion, it keeps nothing of the provenance. The repetition of original, unless that is zero,
-// counts as no newer, so that a backup with a value from after the erasure replaces it.
-func (e *Eraser) writeTombstone(
-	ctx context.Context, key string, current records.Record, isInErasedChart bool, original wire.Version,
-) (wire.Version, error) {
-	for {
-		tombstone := envelope.Plaintext{Key: key, Writer: e.Identity.ID, Deleted: true}
-		if current.Version.IsZero() || isFence(current.Plaintext) {
-			tombstone.Writer = ""
-		}
-		if isInErasedChart && chart.IsPatientKey(key) {
-			tombstone.Provenance = chart.NewErasedProvenance()
-		}
-		if next := current.Version.NextSlot(); !original.IsZero() && original.Less(next) {
-			tombstone.Provenance = provenance.AppendSourceVersion(tombstone.Provenance, next, original)
-		}
-		version, err := e.Records.Replace(ctx, current.Version, tombstone)
-		if !errors.Is(err, records.ErrConflict) {
-			return version, err
-		}
-		if current, err = e.ReadIfDecryptable(ctx, key); err != nil {
-			return wire.Version{}, err
-		}
-	}
-}
-
-// isFence reports whether record is the tombstone of a key that never had a value, which no result lists.
+// isFence reports whether record is a signed tombstone, or that of a key that never had a value. No result lists those.
 func isFence(record envelope.Plaintext) bool { return record.Deleted && record.Writer == "" }

@@ -60,6 +60,10 @@ type erasureLog struct {
 	RestoredClusterIDs []string `json:"restoredClusterIds,omitempty"`
 	// Foreign are the erasures that those clusters have finished. They are unfinished here until a restore adopts them.
 	Foreign bulk.Erasures `json:"foreign,omitzero"`
+	// Final are the erasures of this cluster whose signed tombstones a backup or a read has shown; see selectFinal.
+	Final bulk.Erasures `json:"final,omitzero"`
+	// ForeignFinal are those that have signed tombstones in another cluster.
+	ForeignFinal bulk.Erasures `json:"foreignFinal,omitzero"`
 	// ForeignFormerKeys are the keys of those clusters' FormerLists.
 	ForeignFormerKeys []string `json:"foreignFormerKeys,omitempty"`
 	// BackupErasures has the start of each erasure that a restored backup follows, by the start of that backup.
@@ -122,6 +126,7 @@ func (l *erasureLog) addForeignLog(other erasureLog) {
 	formerKeys := slices.AppendSeq(slices.Concat(l.ForeignFormerKeys, other.ForeignFormerKeys), maps.Keys(other.FormerLists))
 	l.ForeignFormerKeys = slices.Compact(slices.Sorted(slices.Values(formerKeys)))
 	l.addForeignErasures(other.Erasures.Merge(other.Foreign))
+	l.addForeignFinal(other.ForeignFinal.Merge(other.selectFinal(other.Erasures)))
 	if other.ClusterID != "" {
 		ids := slices.Concat(l.FormerClusterIDs, other.FormerClusterIDs, []string{other.ClusterID})
 		l.FormerClusterIDs = slices.Compact(slices.Sorted(slices.Values(ids)))
@@ -132,6 +137,12 @@ func (l *erasureLog) addForeignLog(other erasureLog) {
 func (l *erasureLog) addForeignErasures(foreign bulk.Erasures) {
 	l.Erasures = l.Erasures.Merge(foreign.WithFinishTime(0))
 	l.Foreign = l.Foreign.Merge(foreign.Select(bulk.Erasure.IsFinished))
+}
+
+// addForeignFinal lets a restore adopt these erasures even if they are unfinished, because their records are gone for good.
+func (l *erasureLog) addForeignFinal(final bulk.Erasures) {
+	l.ForeignFinal = l.ForeignFinal.Merge(final)
+	l.Foreign = l.Foreign.Merge(final)
 }
 
 func (e *Eraser) saveLog(log erasureLog) error {

@@ -25,7 +25,7 @@ func (e *Eraser) markErasedPatients(ctx context.Context, finished bulk.Erasures)
 
 func (e *Eraser) markErasedPatient(ctx context.Context, key string, current records.Record) error {
 	allTypes := envelope.FindListTypes(chart.NewErasedProvenance())
-	for !isUndecryptable(current) && provenance.Decode(current.Plaintext).ListTypes != allTypes {
+	for !isUndecryptable(current) && !current.IsErased() && provenance.Decode(current.Plaintext).ListTypes != allTypes {
 		next := provenance.Rebind(current.Plaintext, current.Version, current.IsFirstFormat, current.Value, current.Version.NextSlot())
 		if current.Version.IsZero() { // A backup with new data under the key replaces this tombstone.
 			oldest := provenance.Provenance{Origin: provenance.Origin{BackupTime: bulk.PlaceholderBackupTime}}

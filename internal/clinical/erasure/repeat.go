@@ -70,6 +70,12 @@ func (e *Eraser) repeatErasures(ctx context.Context, updatesArchives bool) (kept
 		if err := e.addUnfinishedFormerLists(ctx, &log, state); err != nil {
 			return err
 		}
+		if err := e.repeatFinalErasures(ctx, &log); err != nil {
+			return err
+		}
+		if err := e.addRecoveredStateKeys(ctx, &log); err != nil {
+			return err
+		}
 		var staleKeys []string
 		if staleKeys, kept, err = e.findStaleKeys(ctx, &log); err != nil {
 			return err
@@ -77,7 +83,7 @@ func (e *Eraser) repeatErasures(ctx context.Context, updatesArchives bool) (kept
 		if kept.unlogged, err = e.findUnloggedValues(ctx, log, staleKeys); err != nil {
 			return err
 		}
-		return e.writeTombstones(ctx, &log, staleKeys, log.ReplacedTombstones)
+		return e.repeatTombstones(ctx, &log, staleKeys)
 	}
 	_, err = e.destroyData(ctx, &log, log.Erasures, deleteStaleRecords, true)
 	err = cmp.Or(err, e.markErasedPatients(ctx, log.Erasures.Select(bulk.Erasure.IsFinished)))
@@ -91,7 +97,7 @@ func (e *Eraser) repeatErasures(ctx context.Context, updatesArchives bool) (kept
 }
 
 // UpdateArchives applies the finished erasures to the outdated archives, and then returns the result of CheckArchives.
-// It changes no value but the list of erasures.
+// It changes only the list of erasures, and the records whose signed tombstones were lost.
 func (e *Eraser) UpdateArchives(ctx context.Context) error {
 	log, unlock, err := e.lockLog(ctx)
 	defer unlock()
@@ -105,7 +111,7 @@ func (e *Eraser) UpdateArchives(ctx context.Context) error {
 		log.Erasures, err = log.shareErasures(ctx, e.newStore(), bulk.Erasures{})
 	}
 	if err == nil {
-		err = e.adoptUnloggedErasures(ctx, &log)
+		err = cmp.Or(e.repeatFinalErasures(ctx, &log), e.adoptUnloggedErasures(ctx, &log))
 	}
 	if err == nil {
 		_, _, err = e.findStaleKeys(ctx, &log) // It dates the tombstones of release 0.6.0.

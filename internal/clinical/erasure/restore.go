@@ -95,7 +95,9 @@ func (e *Eraser) ShareErasures(ctx context.Context, backup Backup, isDryRun bool
 	log.addForeignLog(sourceLog)
 	if backup.ClusterID == e.ClusterID {
 		log.Erasures = log.Erasures.Merge(backup.Erasures)
+		log.Final = log.Final.Merge(backup.Erasures.SelectFinal())
 	} else {
+		log.addForeignFinal(backup.Erasures.SelectFinal())
 		log.addForeignErasures(backup.Erasures)
 	}
 	if log.Erasures, err = log.shareErasures(ctx, store, bulk.Erasures{}); err != nil {
@@ -137,7 +139,7 @@ var ErrOutdatedArchives = errors.New(`a repair agent has not answered, so the ar
 // AdoptErasures follows the last record of a restore. It executes the erasures that only other clusters have finished.
 // It deletes only unchanged copies from the backups of backup's cluster, so a target with any other value stays unfinished.
 func (e *Eraser) AdoptErasures(ctx context.Context, backup Backup) error {
-	if backup.ClusterID == e.ClusterID || e.LogPath == "" || e.ScanRecords == nil {
+	if backup.ClusterID == e.ClusterID || e.LogPath == "" || e.ScanRecords == nil || e.EraseRecord == nil {
 		return nil
 	}
 	log, unlock, err := e.lockLog(ctx)
@@ -243,10 +245,15 @@ func (a *adoption) deleteCopies(ctx context.Context, adopted bulk.Erasures, foun
 	for patientID := range adopted.Patients {
 		keys = append(keys, chart.FormatKey(patientID, "Patient"))
 	}
+	final := adopted.SelectAgainst(a.log.ForeignFinal, func(erasure, other bulk.Erasure) bool { return !isUnlisted(erasure, other) })
+	keys = append(keys, convertToRequest(final).listKnownKeys()...)
 	return a.deleteRecords(ctx, a.log, keys, func(ctx context.Context, key string, current records.Record) (wire.Version, error) {
 		isErasedCopy, isEdited := a.classifyRecord(key, current)
 		if isEdited {
 			return wire.Version{}, fmt.Errorf("%w: a client has written meanwhile; run the command again", records.ErrConflict)
+		}
+		if final.HasKey(key) && (isErasedCopy || !current.Exists()) {
+			return a.EraseRecord(ctx, key)
 		}
 		if !isErasedCopy {
 			return current.Version, nil

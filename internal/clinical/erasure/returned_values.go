@@ -17,7 +17,8 @@ import (
 	"pickett.example/maskstore/internal/records/provenance"
 )
 
-// This file tells the erased values that a recovery has returned from new data.
+// This file is about the erasures of releases before 0.8.0, whose keys clients can write again. It tells the erased
+// values that a recovery has returned from that new data.
 
 // These errors mean that a repetition has kept values which may be erased data, because they may also be new.
 var (
@@ -57,7 +58,8 @@ func (e *Eraser) checkKeptKeys(kept keptKeys) (err error) {
 // It records that the other tombstones are current.
 func (e *Eraser) findStaleKeys(ctx context.Context, log *erasureLog) (staleKeys []string, kept keptKeys, err error) {
 	var mutex sync.Mutex
-	err = e.visitRecords(ctx, slices.Collect(maps.Keys(log.Tombstones)), func(_ context.Context, key string, current records.Record) error {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(log.Tombstones)), func(key string) bool { return log.Tombstones[key].IsErasure() })
+	err = e.visitRecords(ctx, keys, func(_ context.Context, key string, current records.Record) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		// The version of a choice of settle is above all others, however old its value is.
@@ -227,4 +229,38 @@ func (e *Eraser) mayBeFromLaterBackup(log erasureLog, key string, current record
 		return !position.GetSlot().Less(bulk.GetSlot(tombstone))
 	}
 	return log.Erasures.SelectKey(key).Select(func(erasure bulk.Erasure) bool { return stored.BackupTime <= erasure.StartedAt }).IsEmpty()
+}
+
+// repeatTombstones takes a result of findStaleKeys.
+func (e *Eraser) repeatTombstones(ctx context.Context, log *erasureLog, keys []string) error {
+	return e.deleteRecords(ctx, log, keys, func(ctx context.Context, key string, current records.Record) (wire.Version, error) {
+		return e.writeTombstone(ctx, key, current, log.Erasures.HasChartKey(key), log.ReplacedTombstones[key].Version)
+	})
+}
+
+// writeTombstone also replaces a tombstone, so that no interrupted write can take effect later.
+// Unlike a client's deletion, it keeps nothing of the provenance. The repetition of original, unless that is zero,
+// counts as no newer, so that a backup with a value from after the erasure replaces it.
+func (e *Eraser) writeTombstone(
+	ctx context.Context, key string, current records.Record, isInErasedChart bool, original wire.Version,
+) (wire.Version, error) {
+	for {
+		tombstone := envelope.Plaintext{Key: key, Writer: e.Identity.ID, Deleted: true}
+		if current.Version.IsZero() || isFence(current.Plaintext) {
+			tombstone.Writer = ""
+		}
+		if isInErasedChart && chart.IsPatientKey(key) {
+			tombstone.Provenance = chart.NewErasedProvenance()
+		}
+		if next := current.Version.NextSlot(); !original.IsZero() && original.Less(next) {
+			tombstone.Provenance = provenance.AppendSourceVersion(tombstone.Provenance, next, original)
+		}
+		version, err := e.Records.Replace(ctx, current.Version, tombstone)
+		if !errors.Is(err, records.ErrConflict) {
+			return version, err
+		}
+		if current, err = e.ReadIfDecryptable(ctx, key); err != nil {
+			return wire.Version{}, err
+		}
+	}
 }

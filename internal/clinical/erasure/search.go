@@ -147,3 +147,23 @@ func (e *Eraser) checkTargets(ctx context.Context, request Request, listed bulk.
 	return fmt.Errorf("no record matches %s, so nothing was erased; correct that, or pass --allow-unknown to bar it from imports and restores for good",
 		strings.Join(formatTargets(unknown), " "))
 }
+
+// addRecoveredStateKeys has the archives destroy the earlier values of import's own records during the suspension of a
+// recovery. Settle may have chosen one from before a patient's erasure.
+func (e *Eraser) addRecoveredStateKeys(ctx context.Context, log *erasureLog) error {
+	isSuspended := e.wasRecovered() && e.Store.Map().Recovery.CountSuspendedPartitions() > 0
+	if !isSuspended || len(log.Erasures.Patients) == 0 || e.ScanRecords == nil {
+		return nil
+	}
+	found := newFoundKeys(log.Erasures)
+	err := e.ScanRecords(ctx, e.Options, func(record envelope.Plaintext) error {
+		if _, path := bulk.ParseStateKey(record.Key); path != "" { // It belongs to a source.
+			found.addRecord(record.Key)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return e.addPendingKeys(log, slices.Collect(maps.Keys(found.stateKeys)))
+}

@@ -18,7 +18,7 @@ import (
 
 // selectMissedErasures returns the finished erasures of listed whose tombstones l lacks, or has only from an earlier attempt.
 func (l *erasureLog) selectMissedErasures(listed bulk.Erasures) bulk.Erasures {
-	finished := listed.Select(bulk.Erasure.IsFinished)
+	finished := listed.Select(bulk.Erasure.IsFinished).SelectAgainst(l.selectFinal(listed), isUnlisted)
 	unlogged := finished.Merge(bulk.Erasures{})
 	maps.DeleteFunc(unlogged.Patients, func(patientID string, _ bulk.Erasure) bool { return l.hasPatientErasure(patientID) })
 	maps.DeleteFunc(unlogged.Keys, func(key string, _ bulk.Erasure) bool {

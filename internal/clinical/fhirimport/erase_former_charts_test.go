@@ -40,7 +40,7 @@ func (f erasureFixture) newRestorer(t *testing.T) (*testCluster, *backup.Cluster
 
 // s1erase-1
 func TestAdoptedErasureMarksThePatientThatRestoreHasSkipped(t *testing.T) {
-	f := newErasureFixture(t)
+	f := newUnsignedErasureFixture(t)
 	target, restorer := f.newRestorer(t)
 	earlier := f.beginBackup().Finish()
 	f.erasePatient()
@@ -60,7 +60,7 @@ func TestAdoptedErasureMarksThePatientThatRestoreHasSkipped(t *testing.T) {
 // s1erase-1
 func TestRepetitionMarksThePatientThatAnEarlierReleaseHasErased(t *testing.T) {
 	for _, value := range []string{"", "registered"} {
-		f := newErasureFixture(t)
+		f := newUnsignedErasureFixture(t)
 		f.erasePatient()
 		unmarked := f.Memory.Records[erasedPatientKey]
 		unmarked.Provenance, unmarked.Value, unmarked.Deleted = nil, []byte(value), value == ""
@@ -241,7 +241,7 @@ func TestRestoreReturnsNoErasedPatientToTheFormerChartOfTheSameCluster(t *testin
 
 // s2ops-6
 func TestEveryRepetitionMarksAnErasedPatient(t *testing.T) {
-	f := newErasureFixture(t)
+	f := newUnsignedErasureFixture(t)
 	f.erasePatient()
 	unmarked := f.Memory.Records[erasedPatientKey]
 	unmarked.Provenance = nil

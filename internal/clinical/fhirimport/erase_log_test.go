@@ -13,7 +13,7 @@ import (
 
 // setRecovery installs a map with recoveryCount recoveries. Each takes one epoch for its suspension, and one to end that.
 func (c *testCluster) setRecovery(recoveryCount int, isSuspended bool) {
-	next := &cluster.Map{ClusterID: c.ClusterID, Epoch: uint64(2*recoveryCount + 1), PartitionCount: 16}
+	next := &cluster.Map{ClusterID: c.ClusterID, Epoch: uint64(2*recoveryCount + 1), PartitionCount: 16, Release8Epoch: 1}
 	for id := range recoveryCount {
 		next.Recovery.AddRecoveryIDs(uint64(id))
 		next.Recovery.RecoveredEpoch = uint64(2*id + 2)
@@ -36,6 +36,7 @@ func (c *testCluster) putNote(text string) {
 func TestSecondRecoveryWithAnOutdatedLogDeletesNoNewValue(t *testing.T) {
 	t.Parallel()
 	c := newNamedCluster(t, "own")
+	c.useUnsignedTombstones()
 	eraser := c.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
 	c.setRecovery(0, false)
 	for range 3 {
@@ -71,6 +72,7 @@ func TestSecondRecoveryWithAnOutdatedLogDeletesNoNewValue(t *testing.T) {
 func TestEveryRecoveryWithTheCurrentLogDeletesAReturnedValue(t *testing.T) {
 	t.Parallel()
 	c := newNamedCluster(t, "own")
+	c.useUnsignedTombstones()
 	eraser := c.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
 	c.setRecovery(0, false)
 	c.putNote("erased")

@@ -18,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/clinical/bulk/bulktest"
 	"pickett.example/maskstore/internal/clinical/commandlock"
 	"pickett.example/maskstore/internal/clinical/erasure"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -42,6 +43,7 @@ type erasureModel struct {
 	writtenValues map[string][]string         // by key
 	isErased      map[string]bool             // by value
 	steps         []string
+	isSigning     bool // otherwise the erasures are those of release 0.7.0
 }
 
 func (m *erasureModel) selectKey() string {
@@ -81,7 +83,7 @@ func (m *erasureModel) writeValue() {
 	isBlind := m.random.IntN(2) == 0
 	m.logStep("write %s to %s, blind %t", value, key, isBlind)
 	m.Memory.EditValue(key, isBlind, func([]byte) []byte { return []byte(value) })
-	if record := m.Memory.Records[key]; isBlind { // A client dates its blind writes.
+	if record := m.Memory.Records[key]; isBlind && !record.IsErased() { // A client dates its blind writes.
 		record.Version.UnixNano = time.Now().Add(time.Millisecond).UnixNano()
 		m.Memory.Records[key] = record
 	}
@@ -134,6 +136,9 @@ func (m *erasureModel) recoverCluster() {
 	}
 	m.recoveryCount++
 	m.setRecovery(m.recoveryCount, true)
+	if m.isSigning && m.random.IntN(2) == 0 {
+		m.chooseFailedWrite()
+	}
 	if m.random.IntN(2) == 0 {
 		m.restoreBackup("")
 	}
@@ -142,12 +147,32 @@ func (m *erasureModel) recoverCluster() {
 	m.states = nil
 }
 
+// chooseFailedWrite imitates settle for an erased key whose tombstone is lost. No version tells that value from new data.
+func (m *erasureModel) chooseFailedWrite() {
+	key := m.selectKey()
+	values := m.writtenValues[key]
+	if len(values) == 0 || !m.isErased[values[0]] || m.Memory.Records[key].IsErased() || !m.hasSignedTombstone(key) {
+		return
+	}
+	m.logStep("settle %s with %s", key, values[0])
+	choice := records.Record{Version: wire.Version{Counter: 1 << 62, UnixNano: time.Now().Add(time.Hour).UnixNano()}}
+	choice.Key, choice.Writer, choice.Value = key, "admin", []byte(values[0])
+	m.Memory.Records[key] = choice
+}
+
+func (m *erasureModel) hasSignedTombstone(key string) bool {
+	return slices.ContainsFunc(m.states, func(state map[string]records.Record) bool { return state[key].IsErased() })
+}
+
 // moveCluster starts a new cluster, and restores one of the former cluster's backups, if there are any.
 func (m *erasureModel) moveCluster() {
 	m.logStep("move")
 	sourceLogPath := m.logPath
 	m.testCluster = newNamedCluster(m.t, fmt.Sprint("cluster-", len(m.steps)))
 	m.logPath = filepath.Join(m.t.TempDir(), "erasures.json")
+	if !m.isSigning {
+		m.useUnsignedTombstones()
+	}
 	m.recoveryCount = 0
 	m.setRecovery(0, false)
 	if len(m.backups) > 0 {
@@ -177,7 +202,7 @@ func TestNoSequenceOfCommandsReturnsAnErasedValue(t *testing.T) {
 			t.Parallel()
 			m := &erasureModel{
 				testCluster: newNamedCluster(t, "first"), random: rand.New(rand.NewPCG(uint64(seed), 0)),
-				writtenValues: map[string][]string{}, isErased: map[string]bool{},
+				writtenValues: map[string][]string{}, isErased: map[string]bool{}, isSigning: seed%2 == 0,
 			}
 			m.moveCluster()
 			operations := []func(){

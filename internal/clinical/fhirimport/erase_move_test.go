@@ -19,7 +19,7 @@ import (
 // 0.6 restore-3
 func TestRestoreAdoptsAnotherClustersErasureUnlessTheTargetHasAnEdit(t *testing.T) {
 	for _, isEdited := range []bool{false, true} {
-		f := newErasureFixture(t)
+		f := newUnsignedErasureFixture(t)
 		target := newNamedCluster(t, "second")
 		eraser := target.newEraser(filepath.Join(t.TempDir(), "erasures.json"))
 		restorer := backup.Cluster{
@@ -71,7 +71,7 @@ func TestErasureEmptiesTheChartsDepartures(t *testing.T) {
 
 // s1ops-2
 func TestErasureIsRepeatedForAValueThatSettleHasChosen(t *testing.T) {
-	f := newErasureFixture(t)
+	f := newUnsignedErasureFixture(t)
 	const key = "Patient/0/note"
 	chosen := f.Memory.Records[key]
 	f.erasePatient()

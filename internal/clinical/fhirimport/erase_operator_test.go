@@ -36,7 +36,14 @@ type noteCluster struct {
 	eraser *erasure.Eraser
 }
 
+// newNoteCluster returns a cluster whose erasures are those of release 0.7.0.
 func newNoteCluster(t *testing.T, clusterID string) noteCluster {
+	c := newSigningNoteCluster(t, clusterID)
+	c.useUnsignedTombstones()
+	return c
+}
+
+func newSigningNoteCluster(t *testing.T, clusterID string) noteCluster {
 	c := newNamedCluster(t, clusterID)
 	c.Connection.Keyring = bulktest.GenerateKeyring(t)
 	c.setRecovery(0, false)

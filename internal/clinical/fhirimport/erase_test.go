@@ -172,8 +172,14 @@ func TestImportThatPausesDuringAnErasureWritesNoErasedList(t *testing.T) {
 }
 
 func TestNoRestoreReturnsAnErasedChart(t *testing.T) {
+	t.Run("signed", func(t *testing.T) { checkRestoresOfErasedChart(t, newErasureFixture, "") })
+	t.Run("unsigned", func(t *testing.T) { checkRestoresOfErasedChart(t, newUnsignedErasureFixture, "written again") })
+}
+
+// checkRestoresOfErasedChart takes the value that the note has after a write which follows its erasure.
+func checkRestoresOfErasedChart(t *testing.T, newFixture func(*testing.T) erasureFixture, expectedNote string) {
 	for _, target := range []string{"own", "new with the log", "new after a later backup"} {
-		f := newErasureFixture(t)
+		f := newFixture(t)
 		earlier := f.beginBackup().Finish()
 		f.erasePatient()
 		f.Memory.EditValue("Patient/0/note", true, func([]byte) []byte { return []byte("written again") })
@@ -193,8 +199,8 @@ func TestNoRestoreReturnsAnErasedChart(t *testing.T) {
 			t.Fatalf("%s: counts = %+v, error %v; expected 4 erased records", target, counts, err)
 		}
 		c.restoreBackups(backup.RestoreOptions{}, later)
-		if value := c.Memory.Records["Patient/0/note"].Value; string(value) != "written again" {
-			t.Errorf("%s: the note is %q, expected the value from after the erasure", target, value)
+		if value := c.Memory.Records["Patient/0/note"].Value; string(value) != expectedNote {
+			t.Errorf("%s: the note is %q, expected %q", target, value, expectedNote)
 		}
 		delete(c.Memory.Records, "Patient/0/note")
 		c.checkErased()
@@ -224,7 +230,7 @@ func TestErasureDuringARestoreMustBeRepeated(t *testing.T) {
 }
 
 func TestErasureIsRepeatedAfterARecoveryButKeepsLaterWrites(t *testing.T) {
-	f := newErasureFixture(t)
+	f := newUnsignedErasureFixture(t)
 	survivors := maps.Clone(f.Memory.Records)
 	f.erasePatient()
 	f.Memory.EditValue("Patient/0/note", true, func([]byte) []byte { return []byte("written again") })
@@ -240,7 +246,7 @@ func TestErasureIsRepeatedAfterARecoveryButKeepsLaterWrites(t *testing.T) {
 }
 
 func TestRestoreAfterLostDisksKeepsAValueFromAfterTheErasure(t *testing.T) {
-	f := newErasureFixture(t)
+	f := newUnsignedErasureFixture(t)
 	f.erasePatient()
 	f.Memory.EditValue("Patient/0/note", true, func([]byte) []byte { return []byte("written again") })
 	later := f.beginBackup().Finish()

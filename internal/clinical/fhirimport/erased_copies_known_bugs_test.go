@@ -23,23 +23,21 @@ func (c noteCluster) eraseKey(key string) {
 }
 
 func TestArchivesDestroyAChosenUndoLogOfAnErasedPatient(t *testing.T) {
-	knownbug.ExpectFailure(t, "s4erase-4", "no archive was asked", func(t *testing.T) {
-		c := newNoteCluster(t, "own")
-		c.checkConflicts(c.addPatientMap(c.newImport("north", misfiledLines...), "7,0"))
-		survivors := maps.Clone(c.Memory.Records)
-		c.eraseChart()
-		saved := c.exportNotes()
-		c.setRecovery(1, true)
-		for key, survivor := range survivors {
-			if strings.Contains(key, "/undo/") {
-				choice := wire.Version{Counter: 100, UnixNano: 1}
-				survivor.Provenance = provenance.AppendSourceVersion(survivor.Provenance, choice, survivor.Version)
-				survivor.Version = choice
-				c.Memory.Records[key] = survivor
-			}
+	c := newSigningNoteCluster(t, "own")
+	c.checkConflicts(c.addPatientMap(c.newImport("north", misfiledLines...), "7,0"))
+	survivors := maps.Clone(c.Memory.Records)
+	c.eraseChart()
+	saved := c.exportNotes()
+	c.setRecovery(1, true)
+	for key, survivor := range survivors {
+		if strings.Contains(key, "/undo/") {
+			choice := wire.Version{Counter: 100, UnixNano: 1}
+			survivor.Provenance = provenance.AppendSourceVersion(survivor.Provenance, choice, survivor.Version)
+			survivor.Version = choice
+			c.Memory.Records[key] = survivor
 		}
-		c.checkRestoreAsksArchive(saved)
-	})
+	}
+	c.checkRestoreAsksArchive(saved)
 }
 
 // overwriteFormerList returns the copy that restore --overwrite makes of the chart 2's list from before an undo.

@@ -115,6 +115,7 @@ func TestListThatABackupLacksIsAGapOfItsChart(t *testing.T) {
 func TestErasedPatientNamesEveryList(t *testing.T) {
 	t.Parallel()
 	c := newChartOfA(t)
+	c.useUnsignedTombstones()
 	_, err := c.newEraser(filepath.Join(t.TempDir(), "erasures.json")).Erase(t.Context(), patientRequest)
 	requireNoError(t, err)
 	if count := len(c.listNamedTypes(0)); count != len(chart.ResourceTypes)-1 {

@@ -64,13 +64,17 @@ func (d database) mayPrecedeErasure(notBefore time.Time) bool {
 }
 
 // readErasure returns the ETag below which the values of record are erased, or the zero version.
-// After a recovery, later writes can have lower ETags, so only the marks of deleteValues apply.
+// After a recovery, later writes can have lower ETags, so only a signed tombstone and the marks of deleteValues apply.
 func (d database) readErasure(record wire.RecordID) (wire.Version, error) {
 	encoded, err := d.readKey(encodeRecordKey(erasureTable, record))
-	if encoded == nil || binary.BigEndian.Uint64(encoded[etagBytes:]) < d.getGeneration(record) {
+	if encoded == nil {
 		return wire.Version{}, err
 	}
-	return decodeETag(encoded), nil
+	erasedBelow := decodeETag(encoded)
+	if !erasedBelow.IsErasure() && binary.BigEndian.Uint64(encoded[etagBytes:]) < d.getGeneration(record) {
+		return wire.Version{}, nil
+	}
+	return erasedBelow, nil
 }
 
 // isExcludedByErasure reports whether the value of id, which was not sent before notBefore, may be erased data.
@@ -159,6 +163,9 @@ func (d database) visitErasedVersions(table byte, erasure history.Erasure, visit
 func (d database) deleteValues(erasure history.Erasure) error {
 	d.erasures.mutex.Lock()
 	defer d.erasures.mutex.Unlock()
+	if applied, err := d.readErasure(erasure.Record); err != nil || applied.IsErasure() {
+		return err
+	}
 	d.erasures.records[erasure.Record] = true
 	erasedBelow := binary.BigEndian.AppendUint64(appendETag(nil, erasure.Below), d.getBelowGeneration(erasure))
 	return errors.Join(

@@ -20,6 +20,9 @@ const (
 
 // isFetchDue reports whether c is the fact at which the archive fetches the value of its version.
 func (a *Archive) isFetchDue(c confirmation) bool {
+	if c.etag.IsErasure() { // It has no value.
+		return false
+	}
 	// A version that may have been sent before an erasure is stored only with its Commit.
 	return c.kind == factStored || (c.kind == factCommitted && a.database.mayPrecedeErasure(c.notBefore.Time))
 }

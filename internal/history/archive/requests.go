@@ -23,6 +23,9 @@ const (
 func (a *Archive) Query(ctx context.Context, callerID string, query history.Query) (history.Page, error) {
 	calledAt := a.getTime()
 	a.logRead(loggedRead{query.Record, callerID, calledAt.UnixNano()})
+	if err := a.applyMissedErasure(ctx, query.Record); err != nil {
+		return history.Page{}, err
+	}
 	var covered []history.Interval
 	if !query.IsContinuation {
 		covered = a.waitForRecord(ctx, query.Record, calledAt)

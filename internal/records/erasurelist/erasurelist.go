@@ -32,6 +32,9 @@ type Erasures struct {
 	SourcePatients map[string][]SourcePatient `json:"sourcePatients,omitempty"`
 	// PrecedesBackup says, in a backup, that each finished erasure had finished before the export read its first record.
 	PrecedesBackup bool `json:"-"`
+	// FinalKeys and FinalPatients, in a backup, are the targets whose signed tombstones the export has read.
+	FinalKeys     []string `json:"-"`
+	FinalPatients []string `json:"-"`
 }
 
 // storedErasures is the frozen type of the record. The arrays are StartedAt and FinishedAt.
@@ -39,6 +42,8 @@ type storedErasures struct {
 	Keys, Patients map[string][2]int64
 	PrecedesBackup bool
 	SourcePatients map[string][]SourcePatient
+
+	FinalKeys, FinalPatients []string
 }
 
 // ConvertToStored implements bulk.StoredState.
@@ -52,6 +57,7 @@ func (e *Erasures) ConvertToStored() any {
 	}
 	return storedErasures{
 		Keys: encode(e.Keys), Patients: encode(e.Patients), PrecedesBackup: e.PrecedesBackup, SourcePatients: e.SourcePatients,
+		FinalKeys: e.FinalKeys, FinalPatients: e.FinalPatients,
 	}
 }
 
@@ -69,6 +75,7 @@ func (e *Erasures) DecodeStored(_ byte, decoder *gob.Decoder) error {
 	*e = Erasures{
 		Keys: decode(stored.Keys), Patients: decode(stored.Patients),
 		PrecedesBackup: stored.PrecedesBackup, SourcePatients: stored.SourcePatients,
+		FinalKeys: stored.FinalKeys, FinalPatients: stored.FinalPatients,
 	}
 	return err
 }
@@ -144,6 +151,18 @@ func (e Erasures) SelectKey(key string) (selected Erasures) {
 		selected.Patients = map[string]Erasure{ParseChartID(key): e.Patients[ParseChartID(key)]}
 	}
 	return selected
+}
+
+// SelectFinal returns the erasures that FinalKeys and FinalPatients name.
+func (e Erasures) SelectFinal() Erasures {
+	final := Erasures{Keys: map[string]Erasure{}, Patients: map[string]Erasure{}}
+	for _, key := range e.FinalKeys {
+		final.Keys[key] = e.Keys[key]
+	}
+	for _, patientID := range e.FinalPatients {
+		final.Patients[patientID] = e.Patients[patientID]
+	}
+	return final
 }
 
 // SelectUnfinished returns the erasures that have to be repeated.

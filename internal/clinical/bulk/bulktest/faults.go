@@ -19,7 +19,8 @@ var ErrKilled = errors.New("the command was killed")
 // SetRecovery imitates a recovery in epoch 2 that leaves survivor as patient 0's record.
 func (c *Fixture) SetRecovery(survivor records.Record, isSuspended bool) {
 	c.Memory.Records[FormatKey(0)] = survivor
-	clusterMap := &cluster.Map{ClusterID: c.Connection.ClusterID, Epoch: 3, PartitionCount: 16, Recovery: cluster.Recovery{RecoveredEpoch: 2, ResumedEpoch: 3}}
+	clusterMap := &cluster.Map{ClusterID: c.Connection.ClusterID, Epoch: 3, PartitionCount: 16, Release8Epoch: 1}
+	clusterMap.Recovery = cluster.Recovery{RecoveredEpoch: 2, ResumedEpoch: 3}
 	if isSuspended {
 		clusterMap.Recovery.ResumedEpoch, clusterMap.Recovery.SuspendedPartitions = 0, []byte{0xff, 0xff}
 	}

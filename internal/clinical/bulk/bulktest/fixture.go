@@ -55,7 +55,8 @@ func startCluster(t *testing.T, options devcluster.Options) *Fixture {
 // NewMemoryCluster returns a cluster without servers, secrets or an ID.
 func NewMemoryCluster(t *testing.T) *Fixture {
 	store := &MemoryStore{Records: map[string]records.Record{}, LastSlots: map[string]wire.Version{}}
-	return &Fixture{Connection: &bulk.Cluster{Records: store, ScanRecords: store.VisitRecords}, Memory: store, t: t}
+	connection := &bulk.Cluster{Records: store, ScanRecords: store.VisitRecords, EraseRecord: store.Erase}
+	return &Fixture{Connection: connection, Memory: store, t: t}
 }
 
 // NewNamedCluster returns a cluster without servers that has clusterID and its own secrets.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -52,7 +53,9 @@ func (s *MemoryStore) VisitRecords(_ context.Context, _ bulk.Options, visit func
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, record := range s.Records {
-		err = errors.Join(err, visit(bulk.GetPlaintext(record)))
+		if !record.IsErased() {
+			err = errors.Join(err, visit(bulk.GetPlaintext(record)))
+		}
 	}
 	return err
 }
@@ -70,6 +73,9 @@ func (s *MemoryStore) Replace(_ context.Context, base wire.Version, plaintext en
 	write := func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		if s.Records[plaintext.Key].IsErased() {
+			return register.ErrErased
+		}
 		if s.Records[plaintext.Key].Version != base {
 			return records.ErrConflict
 		}
@@ -81,6 +87,20 @@ func (s *MemoryStore) Replace(_ context.Context, base wire.Version, plaintext en
 		return successor, s.InterceptWrite(plaintext.Key, write)
 	}
 	return successor, write()
+}
+
+// Erase is the bulk.Cluster.EraseRecord of s.
+func (s *MemoryStore) Erase(_ context.Context, key string) (wire.Version, error) {
+	write := func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.storeRecord(records.Record{Version: wire.ErasureETag, Plaintext: envelope.Plaintext{Key: key, Deleted: true}})
+		return nil
+	}
+	if s.InterceptWrite != nil {
+		return wire.ErasureETag, s.InterceptWrite(key, write)
+	}
+	return wire.ErasureETag, write()
 }
 
 // IsSlotUnused reports whether no conditional write has reached slot.
@@ -125,10 +145,14 @@ func UpdateByReplace(ctx context.Context, s bulk.RecordStore, key string, change
 }
 
 // EditValue is a client's read and write, with no other write between them. A nil value means an absent or deleted record.
+// It leaves an erased record as it is.
 func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []byte) []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.Records[key]
+	if current.IsErased() {
+		return
+	}
 	next := records.Record{Version: wire.Version{Counter: current.Version.Counter + 1, UnixNano: 1}}
 	if !isBlind {
 		next.Version, next.Provenance = current.Version.NextSlot(), current.Provenance
