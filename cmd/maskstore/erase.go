@@ -27,7 +27,7 @@ func newEraseCommand() *cobra.Command {
 		Use:   "erase {--key KEY | --patient ID}... [--yes]",
 		Short: "Destroy a record or a patient's chart, with its history",
 		Long: `Erase deletes the records, has every archive destroy their earlier values, and removes the
-patients from import's ledgers and undo logs. No import, undo or restore brings them back.
+patients from import's ledgers and undo logs. No write, import, undo or restore brings them back.
 
 Without --yes, it only lists the records. With --patient, it reads every record of the cluster,
 so name several patients in one command. After an interruption, run it again.`,
@@ -49,7 +49,7 @@ so name several patients in one command. After an interruption, run it again.`,
 	command.Flags().StringArrayVar(&request.Keys, "key", nil, "erase the record with this `KEY`; repeatable")
 	command.Flags().StringArrayVar(&request.PatientIDs, "patient", nil, "erase every record under Patient/`ID`/; repeatable")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "erase the records, which cannot be undone")
-	command.Flags().BoolVar(&request.AllowsUnknown, "allow-unknown", false, "also erase a key or a patient that has no record, so that no import or restore adds it")
+	command.Flags().BoolVar(&request.AllowsUnknown, "allow-unknown", false, "also erase a key or a patient that has no record, so that nobody can add it")
 	command.AddCommand(newEraseStatusCommand(), newEraseRepeatCommand())
 	return command
 }
@@ -161,7 +161,8 @@ func newEraseRepeatCommand() *cobra.Command {
 		Use:   "repeat",
 		Short: "Apply the finished erasures to the archives that have missed them",
 		Long: `Repeat has each new or outdated archive destroy the values of all finished erasures, and replaces a
-damaged list of erasures with the administrator's copy. It keeps what clients have written since an erasure.`,
+damaged list of erasures with the administrator's copy. It keeps what clients have written since an
+erasure by a release before 0.8.0.`,
 		Example: "  maskstore erase repeat --config admin.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -61,8 +61,8 @@ func getExitCode(err error) int {
 	case isUsageError(err), errors.Is(err, maskstore.ErrInvalidKey), errors.Is(err, maskstore.ErrInvalidPatch),
 		errors.Is(err, maskstore.ErrValueTooLarge), errors.Is(err, maskstore.ErrInvalidActor):
 		return exitUsage
-	case errors.Is(err, maskstore.ErrErased):
-		return exitConflict
+	case errors.Is(err, maskstore.ErrErased): // A script would repeat its write after a conflict or an unknown outcome.
+		return exitFailure
 	case errors.Is(err, maskstore.ErrOutcomeUnknown):
 		return exitOutcomeUnknown
 	case errors.Is(err, maskstore.ErrUnavailable):

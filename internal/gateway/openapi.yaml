@@ -535,6 +535,7 @@ components:
         - patch_conflict
         - version_lost
         - version_not_kept
+        - erased
         - no_archive
         - precondition_failed
         - value_too_large

@@ -47,6 +47,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 	var emptiest, purged *segment
 	now := l.getWallTime()
 	l.recheckMissedWindows(now)
+	l.applyPurgeRequest(now)
 	lowestLiveShare := maxLiveShares[diskPressure]
 	for _, s := range *l.segments.Load() {
 		diskBytes, live := s.getDiskBytes(), s.liveBytes.Load()

@@ -37,7 +37,7 @@ func TestValueThatTheCatchUpReleasesIsDueAfterAnOutage(t *testing.T) {
 }
 
 // checkLateRelease releases a value at delay after the end of an outage. Its segment is one that the log has begun since.
-func checkLateRelease(t *testing.T, delay, timeout time.Duration) {
+func checkLateRelease(t *testing.T, delay, timeout time.Duration, afterRelease ...func(*storage.Log)) {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	directory := writeErasedValue(t, now)
 	now = now.Add(2 * storage.PurgeDeadline)
@@ -61,6 +61,10 @@ func checkLateRelease(t *testing.T, delay, timeout time.Duration) {
 		now = now.Add(delay)
 		completeMaintenance()
 		l.Release(copied)
+		for _, step := range afterRelease {
+			step(l)
+			completeMaintenance()
+		}
 		now = now.Add(timeout)
 		if !l.NeedsMaintenance() {
 			t.Errorf("no compaction is due %v after a release at %v", timeout, delay)
@@ -93,4 +97,8 @@ func TestRestartBeforeTheCatchUpKeepsTheMissedWindows(t *testing.T) {
 
 func TestValueThatRepairReleasesAfterOverADayIsDue(t *testing.T) {
 	knownbug.ExpectFailure(t, "s2access-4", `no compaction is due`, func(t *testing.T) { checkLateRelease(t, 25*time.Hour, time.Hour) })
+}
+
+func TestRequestedPurgeIsDueAfterAnHour(t *testing.T) {
+	checkLateRelease(t, 25*time.Hour, time.Hour, (*storage.Log).RequestPurge)
 }

@@ -41,10 +41,11 @@ type Log struct {
 	recovery   *recovery // nil after Start
 
 	manifestMutex    sync.Mutex
-	manifest         manifest                   // as last saved
-	stagedMetadata   []byte                     // see StageMetadata
-	retainedBytes    int64                      // as last passed to Maintain
-	savedPurgeTime   time.Time                  // see savePurgeTime
+	manifest         manifest  // as last saved
+	stagedMetadata   []byte    // see StageMetadata
+	retainedBytes    int64     // as last passed to Maintain
+	savedPurgeTime   time.Time // see savePurgeTime
+	purgeRequest     purgeRequest
 	outage           outage                     // see purgeRecheckDelays
 	syncedIndexBytes int64                      // of the head's index file
 	segments         atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"io/fs"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,33 @@ var purgeRecheckDelays = []time.Duration{time.Hour, 6 * time.Hour, 24 * time.Hou
 type outage struct {
 	startedAt, endedAt time.Time
 	recheckDelays      []time.Duration // those of purgeRecheckDelays that are yet to pass
+}
+
+// purgeRequestDelay lets one compaction serve all the tombstones that repair brings to a server.
+const purgeRequestDelay = time.Hour
+
+// purgeRequest is the state of RequestPurge.
+type purgeRequest struct {
+	isNew atomic.Bool
+	dueAt time.Time // zero without a request; guarded by manifestMutex
+}
+
+// RequestPurge has every segment with a released value compacted after purgeRequestDelay. It takes no lock.
+func (l *Log) RequestPurge() { l.purgeRequest.isNew.Store(true) }
+
+// applyPurgeRequest makes each segment's last window count as missed. The caller holds manifestMutex.
+func (l *Log) applyPurgeRequest(now time.Time) {
+	request := &l.purgeRequest
+	if request.dueAt.IsZero() && request.isNew.Swap(false) {
+		request.dueAt = now.Add(purgeRequestDelay)
+	}
+	if request.dueAt.IsZero() || now.Before(request.dueAt) {
+		return
+	}
+	request.dueAt = time.Time{}
+	for _, s := range *l.segments.Load() {
+		s.purgeCheckedAt = now.Add(-PurgeDeadline)
+	}
 }
 
 // This side file has the time before which every due purge has been done.
@@ -101,6 +129,9 @@ func (l *Log) savePurgeTime() {
 	earliest := l.getWallTime()
 	if len(l.outage.recheckDelays) > 0 {
 		earliest = l.outage.startedAt
+	}
+	if dueAt := l.purgeRequest.dueAt; !dueAt.IsZero() && dueAt.Add(-PurgeDeadline).Before(earliest) {
+		earliest = dueAt.Add(-PurgeDeadline) // A restart then keeps the request.
 	}
 	for _, s := range *l.segments.Load() {
 		if !s.purgeCheckedAt.IsZero() && s.purgeCheckedAt.Before(earliest) {

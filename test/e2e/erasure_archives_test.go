@@ -157,8 +157,8 @@ func TestMoveToANewClusterRepeatsTheErasures(t *testing.T) {
 		}
 	}
 	cli.requireValue("Patient/3/note", "first")
-	cli.requireExit(6, "delete", "Patient/1/Condition")
-	cli.requireExit(6, "delete", "Patient/2/Patient")
+	cli.requireExit(1, "delete", "Patient/1/Condition")
+	cli.requireExit(1, "delete", "Patient/2/Patient")
 
 	// A new archive needs the target's tombstones, although the old cluster's log has replaced the target's.
 	oldLog, err := os.ReadFile(filepath.Join(old.cluster.Directory, "admin", "erasures.json"))

@@ -108,7 +108,7 @@ func TestRestoreRepeatsAnErasureThatOnlyTheBackupHas(t *testing.T) {
 	c.recoverFromCopies(copies)
 	c.cli.requireExit(0, "restore", backupPath)
 	c.cli.requireExit(3, "get", key)
-	c.cli.requireExit(6, "delete", key)
+	c.cli.requireExit(1, "delete", key)
 	c.cli.requireExit(0, "erase", "status")
 	if count := f.countEarlierValues(key); count != 0 {
 		t.Errorf("the history has %d values, expected none", count)

@@ -59,7 +59,7 @@ func TestErasureThroughEveryInterface(t *testing.T) {
 		t.Errorf("GetVersion: error = %v, expected ErrVersionNotKept", err)
 	}
 	for _, key := range []string{listKey, "Patient/42/Patient", "Patient/42/note", "Patient/42/deleted", "letter"} {
-		requireSubstrings(t, cli.requireExit(6, "delete", key).stderr, "is erased")
+		requireSubstrings(t, cli.requireExit(1, "delete", key).stderr, "is erased")
 		if _, err := f.client.Put(t.Context(), key, []byte("{}")); !errors.Is(err, maskstore.ErrErased) {
 			t.Errorf("Put of %s: error = %v, expected ErrErased", key, err)
 		}

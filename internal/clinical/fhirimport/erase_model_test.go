@@ -22,7 +22,7 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-var erasureSeedCount = flag.Int("erasure-seeds", 60, "the number of seeds of TestNoSequenceOfCommandsReturnsAnErasedValue")
+var erasureSeedCount = flag.Int("erasure-seeds", 120, "the number of seeds of TestNoSequenceOfCommandsReturnsAnErasedValue")
 
 // erasureTargets are the keys of erasureModel, and the requests that erase them.
 var erasureTargets = map[string]erasure.Request{

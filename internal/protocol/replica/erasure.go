@@ -14,3 +14,14 @@ func (p *partition) holdsErasure(record wire.RecordID) bool {
 func (r *Replica) isForgedErasure(request *wire.Request) bool {
 	return request.Version.IsErasure() && !r.Map().ProvesErasure(request.Record, request.Version)
 }
+
+// purgeAfterLateErasure takes an upload. Only repair installs an erasure, perhaps days after the other members have
+// stored it, so the next periodic compaction could miss the erasure's deadline. The caller holds p.mutex.
+func (r *Replica) purgeAfterLateErasure(p *partition, request *wire.Request) {
+	if request.Kind != wire.KindInstall || !request.Version.IsErasure() {
+		return
+	}
+	if replaced := p.committed.getVersion(request.Record).version; !replaced.IsZero() && !replaced.IsErasure() {
+		r.log.RequestPurge()
+	}
+}
