@@ -17,6 +17,7 @@ import (
 	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
@@ -160,7 +161,7 @@ func TestImportThatPausesDuringAnErasureWritesNoErasedList(t *testing.T) {
 			if hasPaused = remainingCount < 0; !hasPaused {
 				continue
 			}
-			if err != nil && !errors.Is(err, ErrSuperseded) && !errors.Is(err, ErrErasure) {
+			if err != nil && !errors.Is(err, ErrSuperseded) && !errors.Is(err, ErrErasure) && !errors.Is(err, register.ErrErased) {
 				t.Fatal(err)
 			}
 			t.Logf("%s paused at %s", source, pausedKey)
