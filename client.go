@@ -99,7 +99,7 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if err := ValidateKey(key); err != nil {
 		return Record{}, err
 	}
-	return convertReadResult(c.records.Read(ctx, key))
+	return convertReadResult(c.records.ReadUnlessClosed(ctx, key, nil))
 }
 
 func convertReadResult(record records.Record, err error) (Record, error) {

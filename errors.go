@@ -1,6 +1,7 @@
 package maskstore
 
 import (
+	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/history"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -36,6 +37,12 @@ var (
 	// ErrErased means that a write names a record that the administrator has erased. No write changes it again.
 	// If the write overlapped the erasure, the error may also match ErrOutcomeUnknown.
 	ErrErased = register.ErrErased
+	// ErrClosed means that the record belongs to a chart that the administrator has closed, because it may have the
+	// data of two persons. It is never served or written again.
+	ErrClosed = records.ErrClosed
+	// ErrPersonChange means that a write would change the name, birth date, gender or identifiers of a chart's
+	// Patient, and lacks WriteRequest.IsCorrection. It had no effect.
+	ErrPersonChange = chart.ErrPersonChange
 	// ErrVersionLost means that a watched record's version is below one that the watch has seen. Either
 	// that version is of another record or cluster, or a recovery from lost disks has lost it.
 	ErrVersionLost = records.ErrVersionLost

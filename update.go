@@ -3,6 +3,7 @@ package maskstore
 import (
 	"context"
 
+	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/util/sentinel"
@@ -37,7 +38,8 @@ func (c *Client) Update(ctx context.Context, key string, change func(current []b
 		value, err := change(current.Value, current.Exists())
 		return envelope.Plaintext{Value: value}, maskChangeError(err, current.Exists())
 	}
-	record, err := c.records.Write(ctx, records.WriteRequest{Key: key, Change: records.Update{Func: update}, IsErrorFinal: true})
+	request := records.WriteRequest{Key: key, Change: records.Update{Func: update}, IsErrorFinal: true}
+	record, err := c.records.Write(ctx, chart.GuardWrite(request, false))
 	return newRecord(record), err
 }
 

@@ -19,7 +19,7 @@ import (
 //
 // Each read that fails within its 10 s yields its error, with a zero Record. If the caller continues,
 // Watch yields the current state as soon as a read succeeds again, even if that has not changed.
-// The sequence ends silently with ctx. It also ends after yielding ErrInvalidKey, ErrVersionLost or the error of a closed client.
+// The sequence ends silently with ctx. It also ends after yielding ErrInvalidKey, ErrVersionLost, ErrClosed or the error of a closed client.
 func (c *Client) Watch(ctx context.Context, key string, after Version) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		if err := ValidateKey(key); err != nil {
@@ -32,7 +32,8 @@ func (c *Client) Watch(ctx context.Context, key string, after Version) iter.Seq2
 			if ctx.Err() != nil {
 				return
 			}
-			isFinal := errors.Is(err, ErrVersionLost) || (errors.Is(err, ErrUnavailable) && c.records.IsClosed())
+			isFinal := errors.Is(err, ErrVersionLost) || errors.Is(err, ErrClosed) ||
+				(errors.Is(err, ErrUnavailable) && c.records.IsClosed())
 			if hasResult && (!yield(record, err) || isFinal) {
 				return
 			}

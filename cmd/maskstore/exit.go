@@ -59,7 +59,8 @@ func markRunErrors(command *cobra.Command) {
 func getExitCode(err error) int {
 	switch {
 	case isUsageError(err), errors.Is(err, maskstore.ErrInvalidKey), errors.Is(err, maskstore.ErrInvalidPatch),
-		errors.Is(err, maskstore.ErrValueTooLarge), errors.Is(err, maskstore.ErrInvalidActor):
+		errors.Is(err, maskstore.ErrValueTooLarge), errors.Is(err, maskstore.ErrInvalidActor),
+		errors.Is(err, maskstore.ErrPersonChange):
 		return exitUsage
 	case errors.Is(err, maskstore.ErrErased): // A script would repeat its write after a conflict or an unknown outcome.
 		return exitFailure

@@ -110,6 +110,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newAbandonCommand(),
 		newEraseCommand(),
+		newCloseChartCommand(),
 	})
 	markRunErrors(root)
 	return root

@@ -29,5 +29,6 @@ must first test that element.` + exitCodeHelp,
 		},
 	})
 	flags.addFlags(command)
+	flags.addCorrectionFlag(command)
 	return command
 }

@@ -104,6 +104,7 @@ func newPutCommand() *cobra.Command {
 	})
 	flags.addFlags(command)
 	flags.addAbsenceFlag(command)
+	flags.addCorrectionFlag(command)
 	command.Flags().BoolVar(&isEmptyAllowed, "allow-empty", false, "store the value even if it is empty")
 	return command
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,6 +18,7 @@ type writeFlags struct {
 	isAbsentExpected bool
 	requestID        string
 	actor            string
+	isCorrection     bool
 }
 
 func (f *writeFlags) addFlags(command *cobra.Command) {
@@ -23,6 +26,11 @@ func (f *writeFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.requestID, "request-id", "",
 		"take effect at most once, however often the command is repeated with this `ID`")
 	command.Flags().StringVar(&f.actor, "actor", "", "the `NAME` of the person or program that the history shows for this write")
+}
+
+func (f *writeFlags) addCorrectionFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.isCorrection, "correction", false,
+		"declare that a Patient with another name, birth date, gender or identifiers is the chart's person")
 }
 
 // addAbsenceFlag must follow addFlags.
@@ -37,11 +45,15 @@ func (f *writeFlags) runWrite(command *cobra.Command, key string, change masksto
 		return newUsageError("--request-id is empty, expected a text that is unique to this edit, such as a UUID")
 	}
 	request := maskstore.WriteRequest{Key: key, Change: change, IfVersion: f.ifVersion.version, RequestID: f.requestID, Actor: f.actor}
+	request.IsCorrection = f.isCorrection
 	if f.isAbsentExpected {
 		request.IfVersion = &maskstore.Version{}
 	}
 	return runWithClient(command, func(ctx context.Context, client *maskstore.Client) error {
 		_, err := client.Write(ctx, request)
+		if errors.Is(err, maskstore.ErrPersonChange) {
+			return fmt.Errorf("%w; --correction declares a correction", err)
+		}
 		return err
 	})
 }

@@ -61,6 +61,7 @@ var issueTypes = map[string]string{
 	problemNotFound.Code:             "not-found",
 	problemUnknownPatient.Code:       "not-found",
 	problemErased.Code:               "deleted",
+	problemChartClosed.Code:          "suppressed",
 	problemNotSupported.Code:         "not-supported",
 	problemNotAcceptable.Code:        "not-supported",
 	problemUnknownRoute.Code:         "not-supported",

@@ -78,6 +78,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Actor"
+        - $ref: "#/components/parameters/Correction"
         - name: Maskstore-Allow-Empty
           in: header
           description: Must be true if the body is empty.
@@ -104,6 +105,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Actor"
+        - $ref: "#/components/parameters/Correction"
       requestBody:
         required: true
         description: An RFC 6902 JSON Patch of up to 4 MiB.
@@ -410,6 +412,11 @@ components:
       in: header
       description: If true, an incomplete list is served. A search result then has no total, and ends with an OperationOutcome.
       schema: {type: boolean, default: false}
+    Correction:
+      name: Maskstore-Correction
+      in: header
+      description: Must be true if the write changes the name, birthDate, gender or identifier of a chart's Patient.
+      schema: {type: boolean, default: false}
     Actor:
       name: Maskstore-Actor
       in: header
@@ -536,6 +543,8 @@ components:
         - version_lost
         - version_not_kept
         - erased
+        - chart_closed
+        - person_change
         - no_archive
         - precondition_failed
         - value_too_large

@@ -37,6 +37,8 @@ var (
 	problemVersionLost          = newProblem(http.StatusConflict, "version_lost")
 	problemVersionNotKept       = newProblem(http.StatusGone, "version_not_kept")
 	problemErased               = newProblem(http.StatusGone, "erased")
+	problemChartClosed          = newProblem(http.StatusGone, "chart_closed")
+	problemPersonChange         = newProblem(http.StatusUnprocessableEntity, "person_change")
 	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
 	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
@@ -81,6 +83,10 @@ func convertError(err error) *problem {
 		kind = problemNotFound
 	case errors.Is(err, maskstore.ErrIncomplete):
 		kind = problemIncompleteList
+	case errors.Is(err, maskstore.ErrClosed):
+		kind = problemChartClosed
+	case errors.Is(err, maskstore.ErrPersonChange):
+		return problemPersonChange.withDetail("%v; the header %s: true declares a correction", err, correctionHeader)
 	case errors.Is(err, maskstore.ErrVersionLost):
 		kind = problemVersionLost
 	case errors.Is(err, maskstore.ErrVersionNotKept):

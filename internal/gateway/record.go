@@ -11,6 +11,7 @@ import (
 const (
 	writerHeader     = "Maskstore-Writer"
 	allowEmptyHeader = "Maskstore-Allow-Empty"
+	correctionHeader = "Maskstore-Correction"
 
 	allowIncompleteHeader = "Maskstore-Allow-Incomplete"
 	incompleteHeader      = "Maskstore-Incomplete"

@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
@@ -83,6 +85,7 @@ func (h *handler) runWrite(c *call, w write, estimate memoryEstimate) (maskstore
 			request.Condition.Holds = nil // Every patch requires that, and one without a condition can join a batch.
 		}
 	}
+	isCorrection := strings.EqualFold(c.request.Header.Get(correctionHeader), "true")
 	var record records.Record
 	memory := c.newOperationMemory(estimate)
 	defer memory.reservation.Release()
@@ -92,7 +95,7 @@ func (h *handler) runWrite(c *call, w write, estimate memoryEstimate) (maskstore
 		if w.update != nil {
 			request.Change = w.newUpdate(limit)
 		}
-		record, err = h.store.Write(ctx, request)
+		record, err = h.store.Write(ctx, chart.GuardWrite(request, isCorrection))
 		return err
 	}
 	err := h.runOperation(c, w.operation, w.key, memory, expectedBytes, callStore)

@@ -26,7 +26,7 @@ func (w *write) writeInBallots() (wire.Version, error) {
 		return wire.Version{}, err
 	}
 	if code, isRefusal := result.Outcome.RefusalCode(); isRefusal {
-		return wire.Version{}, convertRefusal(jsonpatch.Refusal(code))
+		return wire.Version{}, w.explainRefusal(jsonpatch.Refusal(code))
 	}
 	switch {
 	case result.Outcome == requesttable.Conflict:
@@ -106,9 +106,12 @@ func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (pr
 		return proposer.Effect{Outcome: requesttable.Conflict}, nil
 	}
 	current.HasTag = w.hasTag
-	next, refusal, err := w.applyChange(current)
+	next, refusal, err := w.applyGuardedChange(current)
 	if err != nil || refusal != 0 {
 		return proposer.Effect{Outcome: convertToOutcome(refusal)}, err
+	}
+	if current.IsClosed() { // No import, undo, revert or restore opens it again.
+		next = AddClosureMark(next)
 	}
 	stored, err := w.sealValue(slot, base.Version, next)
 	return proposer.Effect{Stored: stored}, err

@@ -123,6 +123,9 @@ func (s *Store) readHistory(
 	if err != nil && !errors.Is(err, ErrUndecryptable) {
 		return History{}, err
 	}
+	if err := s.checkOpen(current); err != nil {
+		return History{}, err
+	}
 	deadline, _ := ctx.Deadline()
 	rules := s.newHistoryRules(ctx, limit)
 	evidence := HistoryEvidence{
@@ -255,6 +258,9 @@ func (s *Store) readArchivedVersion(
 	defer cancel()
 	text := version.String()
 	current, err := s.readRecord(ctx, id, key, limit)
+	if err := s.checkOpen(current); err != nil {
+		return Record{}, err
+	}
 	if current.Version.String() == text || (err != nil && !errors.Is(err, ErrUndecryptable)) {
 		return current, err
 	}

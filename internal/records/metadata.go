@@ -42,7 +42,7 @@ func (s *Store) ReadVersion(ctx context.Context, key string, limit *MemoryLimit)
 	return cmp.Or(result.Version.ETag(), NeverWritten), nil
 }
 
-// ReadIfNeeded is ReadWithLimit for a caller that needs the value only if needsValue returns true for the current
+// ReadIfNeeded is ReadUnlessClosed for a caller that needs the value only if needsValue returns true for the current
 // version. Otherwise it transfers and returns no value, provided that a recent call has returned the same version.
 func (s *Store) ReadIfNeeded(
 	ctx context.Context, key string, limit *MemoryLimit, needsValue func(Metadata) bool,
@@ -57,7 +57,7 @@ func (s *Store) ReadIfNeeded(
 			return known, nil, nil
 		}
 	}
-	record, err := s.ReadWithLimit(ctx, key, limit)
+	record, err := s.ReadUnlessClosed(ctx, key, limit)
 	if err != nil {
 		return Metadata{}, nil, err
 	}

@@ -36,6 +36,9 @@ func (w *write) readIncompleteMarks(base register.ReadResult) ([]byte, error) {
 	if err != nil && !errors.Is(err, ErrUndecryptable) {
 		return nil, err
 	}
+	if (Record{Plaintext: replaced}).IsClosed() {
+		return nil, ErrClosed
+	}
 	if !envelope.HasIncompleteMark(replaced.Provenance) && envelope.FindListTypes(replaced.Provenance) == (envelope.ListTypes{}) {
 		return nil, nil
 	}

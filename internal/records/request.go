@@ -33,6 +33,8 @@ type WriteRequest struct {
 	// Guard, unless nil, is called after the write has selected its version and before it sends its
 	// value. An error ends the write. So a write that begins after that error never precedes this one.
 	Guard func() error
+	// ValueGuard may be nil.
+	ValueGuard *ValueGuard
 	// MemoryLimit, unless nil, bounds the memory for the values that the write reads or patches.
 	MemoryLimit *MemoryLimit
 	// IsBulk marks a write of import, restore or fleet publish. It may use a reserved key, and the

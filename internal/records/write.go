@@ -54,6 +54,7 @@ func newWrite(env *environment, request WriteRequest) (w *write, err error) {
 	}
 	env.memoryLimit = request.MemoryLimit
 	w = &write{WriteRequest: request, env: env, id: env.store.keyring.GetRecordID(request.Key)}
+	w.requireOwnEvaluation()
 	w.writer = env.store.coordinator.Identity().ID
 	switch change := request.Change.(type) {
 	case nil:
@@ -116,7 +117,11 @@ func (w *write) applyChange(current Record) (next envelope.Plaintext, refusal js
 
 // openRecord overwrites result.Value.
 func (w *write) openRecord(result register.ReadResult) (Record, error) {
-	return w.env.store.openRecord(w.env.ctx, w.id, w.Key, result, w.MemoryLimit)
+	record, err := w.env.store.openRecord(w.env.ctx, w.id, w.Key, result, w.MemoryLimit)
+	if record.IsClosed() && !w.IsBulk {
+		return Record{}, ErrClosed
+	}
+	return record, err
 }
 
 // sealValue encrypts next for version, which has no digest yet, and replaces base. Without authors, the caller is the author.

@@ -7,7 +7,8 @@ A new erasure is final, so no test can write its key again. `bulktest.UseUnsigne
 | The tests of `fhirimport` that use `newNoteCluster` or `newUnsignedErasureFixture`, those of `erase_log_test.go`, and `TestErasedPatientNamesEveryList` | They erase with unsigned tombstones. Their steps and expectations are unchanged. | They are about writes after an erasure, which only stored data can still have. `erase_final_test.go` has the signed cases. |
 | `TestNoSequenceOfCommandsReturnsAnErasedValue` | Even seeds sign their erasures, and add a failed write that `settle` has chosen. Odd seeds are unchanged. It has twice the seeds. | Both kinds of erasure exist. |
 | `TestNoRestoreReturnsAnErasedChart` | It runs with both kinds. | The same |
-| `TestArchiveThatHasMissedAnErasureServesNoErasedValue`, `TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue`, `TestRecoverWithAnOlderLogOfErasuresDeletesNoNewValue`, `TestRepetitionAdoptsAnErasureThatPrecedesEveryValue`, `TestVolumeThatHasMissedARepetitionIsOutdated` | They erase with unsigned tombstones, and are otherwise unchanged. | They write the erased key again. |
+| `TestArchiveThatHasMissedAnErasureServesNoErasedValue`, `TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue`, `TestRecoverWithAnOlderLogOfErasuresDeletesNoNewValue`, `TestRepetitionAdoptsAnErasureThatPrecedesEveryValue`, `TestVolumeThatHasMissedARepetitionIsOutdated`, `TestErasureKeepsTheNewHistoryOfAnotherPendingKey` | They erase with unsigned tombstones, and are otherwise unchanged. | They write the erased key again. |
 | `TestRecoverRepeatsErasuresBeforeItAdmitsClients` | Its last write must fail with `ErrErased`, instead of surviving a second `recover`. | The erasure is final. |
 | `TestModifiedClientReadsNoErasedValueFromAnOutdatedArchive`, `TestArchivesDestroyAChosenUndoLogOfAnErasedPatient` | They are no longer expected to fail. | Fixed |
 | `TestImportThatPausesDuringAnErasureWritesNoErasedList` | The paused import may also stop with `ErrErased`. | The servers now refuse its write. Its repetition must still succeed. |
+| The tests of `revert_persons_test.go` | Their writes of another person declare a correction. | The client refuses those otherwise. |

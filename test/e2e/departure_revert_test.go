@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+
+	"pickett.example/maskstore/internal/clinical/erasure"
 )
 
 const misfiledListKey = "Patient/3/Condition"
@@ -125,7 +127,7 @@ func TestErasureKeepsTheNewHistoryOfAnotherPendingKey(t *testing.T) {
 	c, f := startArchivedCluster(t)
 	c.cli.putValue("first", "erased")
 	c.cli.putValue("second", "erased")
-	c.cli.requireExit(0, "erase", "--key", "first", "--yes")
+	c.cli.eraseWithoutSignature(erasure.Request{Keys: []string{"first"}})
 	// A repetition that has not reached every archive leaves its keys pending.
 	logPath := filepath.Join(c.Directory, "admin", "erasures.json")
 	log, err := os.ReadFile(logPath)

@@ -26,8 +26,8 @@ func TestRevertJoinsNoPatientWithAnotherPersonsList(t *testing.T) {
 	for _, chartID := range []string{"reused", "forged", "edited"} {
 		thief.requireExit(0, "delete", "Patient/"+chartID+"/Condition")
 	}
-	thief.putValue("Patient/forged/Patient", formatPatient("Baker", 1990))
-	c.cli.putValue("Patient/reused/Patient", formatPatient("Clark", 1970))
+	thief.putCorrection("Patient/forged/Patient", formatPatient("Baker", 1990))
+	c.cli.putCorrection("Patient/reused/Patient", formatPatient("Clark", 1970))
 	c.cli.putValue("Patient/edited/Patient", formatPatient("Adams", 1940)+" ")
 	f.readWholeHistory("Patient/edited/Patient")
 	c.cli.requireExit(0, "cert", "revoke", "stolen")
