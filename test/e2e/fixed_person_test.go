@@ -15,10 +15,10 @@ import (
 const fixedPersonExport = `{"resourceType":"Patient","id":"1","name":[{"family":"Sample","given":["Ada"]}],"birthDate":"1940-01-01"}
 {"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/1"},"code":{"text":"soy"}}`
 
-func (c editedCluster) importFixedPerson(allergy string) {
+func (c editedCluster) importFixedPerson(allergy, exportedAt string) {
 	path := filepath.Join(c.t.TempDir(), "export.ndjson")
 	requireNoError(c.t, os.WriteFile(path, []byte(strings.Replace(fixedPersonExport, "soy", allergy, 1)), 0o600))
-	c.cli.requireExit(0, "import", "--source", "north", "--allow-gap", path)
+	c.cli.requireExit(0, "import", "--source", "north", "--allow-gap", "--exported-at", exportedAt, path)
 }
 
 func formatPatientPatch(member, value string) string {
@@ -29,7 +29,7 @@ func formatPatientPatch(member, value string) string {
 func TestNoInterfaceChangesAChartsPersonWithoutACorrection(t *testing.T) {
 	c, _ := startArchivedCluster(t)
 	const key = "Patient/1/Patient"
-	c.importFixedPerson("soy")
+	c.importFixedPerson("soy", "2024-01-01T00:00:00Z")
 	ada, _ := c.client.Get(t.Context(), key)
 	ben, renaming := []byte(strings.Replace(string(ada.Value), "Ada", "Ben", 1)), formatPatientPatch("name", `[{"text":"Ben"}]`)
 	requireRefusal := func(_ any, err error) {
@@ -68,7 +68,7 @@ func TestNoInterfaceChangesAChartsPersonWithoutACorrection(t *testing.T) {
 func TestClosedChartIsWithheldAndStaysClosed(t *testing.T) {
 	c, f := startArchivedCluster(t)
 	const listKey, noteKey = "Patient/1/AllergyIntolerance", "Patient/1/note"
-	c.importFixedPerson("soy")
+	c.importFixedPerson("soy", "2024-01-01T00:00:00Z")
 	earlier := f.putArchivedValue(noteKey, "earlier")
 	c.cli.putValue(noteKey, "current")
 	c.cli.putValue("Patient/11/note", "other")
@@ -88,7 +88,7 @@ func TestClosedChartIsWithheldAndStaysClosed(t *testing.T) {
 	}
 	for _, step := range []func(){
 		func() { c.cli.requireExit(0, "close-chart", "1", "--yes") },
-		func() { c.importFixedPerson("latex") },
+		func() { c.importFixedPerson("latex", "2024-01-02T00:00:00Z") },
 		func() { c.cli.run(nil, "import", "undo", "north-2") },
 		func() { c.cli.run(nil, "restore", "--overwrite", backupPath) },
 	} {

@@ -52,7 +52,7 @@ func TestMissingImportedListIsNoEmptyResult(t *testing.T) {
 	patientList := `{"resourceType":"Bundle","entry":[{"resource":` + patient + `}]}`
 	cli.requireExit(0, "delete", allergyKey)
 	cli.requireExit(0, "delete", patientKey)
-	cli.putValue(patientKey, patientList)
+	cli.putCorrection(patientKey, patientList)
 	requireSearch("AllergyIntolerance", http.StatusConflict, "incomplete_list")
 	requireResponse(http.MethodGet, "AllergyIntolerance?patient=7", "", true, http.StatusOK, `"severity":"warning"`)
 	requireResponse(http.MethodPost, "AllergyIntolerance", allergy, false, http.StatusConflict, "incomplete_list")

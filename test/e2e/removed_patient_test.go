@@ -94,7 +94,7 @@ func TestListThatHasLostItsImportedEntriesIsNoAnswer(t *testing.T) {
 	requireResponse(http.MethodPost, "AllergyIntolerance", formatAllergy("created", "latex"), http.StatusCreated, "")
 	const redacted = `{"resourceType":"Patient","id":"redacted","meta":{"security":[{"code":"REDACTED"}]}}`
 	importLines("north", 6, lines[0], lines[1], formatPatient("cured"), redacted)
-	cli.putValue("Patient/stored/Patient", formatBundle(formatPatient("stored")))
+	cli.putCorrection("Patient/stored/Patient", formatBundle(formatPatient("stored")))
 	requireAllergies("cured", http.StatusOK, `"total":0`)
 	for _, id := range []string{"created", "stored", "redacted"} {
 		requireAllergies(id, http.StatusConflict, "incomplete_list")
