@@ -112,6 +112,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Token scopes](token-scopes.md)
 - [A source belongs to a site](source-sites.md)
 - [A party that serves or votes first gets the current revocation list](fresh-revocation-lists.md)
+- [An erasure is a signed, final tombstone](final-erasure.md)
+- [A chart's person never changes](fixed-person.md)
 - [The list of erasures is the authority for every reader](erasure-digest.md)
 - [What follows an erasure](erasure-order.md)
 - [A revert of a whole chart](revert-of-a-chart.md)

@@ -9,3 +9,4 @@
 - **Rejected:** Blocking at every contradiction, as for a source's change. Each corrected spelling would make the chart's changed lists unreadable until an operator has confirmed it.
 - **Cost:** A client's correction of both members needs one confirmation for each source. There is no further read.
 - **Tests:** `TestPatientEditedIntoAnotherPersonBlocksEverySource`, `TestCorrectedNameOrBirthDateBlocksNoImport` and `TestEditedListNeedsOneConfirmationOfTheSourcesNewPerson`.
+- **Since 0.8.0:** Such a write is refused unless the client [declares a correction](../fixed-person.md).

@@ -7,3 +7,4 @@
 - **Test:** `TestPatientCopiedFromAnotherChartBlocksItsSource`.
 - **Cost:** An import reads the chart's shard whenever an edited record contradicts the patient. The confirmation is refused until the copied entry is deleted.
 - **Limit:** The entry of a former member of the same source does not count as a copy, because an unbinding leaves such entries behind. `TestCopiedPatientOfAFormerMemberBlocksItsSource` is an expected failure.
+- **Since 0.8.0:** Such a write is refused unless the client [declares a correction](../fixed-person.md).

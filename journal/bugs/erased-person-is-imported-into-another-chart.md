@@ -10,3 +10,4 @@
 - **Failed attempts:** None was built. Skipping the patient without a conflict was rejected, because a mistakenly bound patient would silently lose all further imports.
 - **Open:** A resource in another chart is that chart's data, and only its source can say what to remove. `TestErasureRemovesTheMentionsInOtherCharts` is expected to fail. Removing a reference's `display` was considered: free text would remain, and the source's next change of that resource would bring it back.
   An erasure by release 0.6.0 names no patients, and no fix is possible for it: it has destroyed every record that connects the source's patient to the chart, so the cluster is the same as if that patient were new.
+- **Since 0.8.0:** An erasure [is final](../final-erasure.md). docs/known-issues.md says what remains of this bug.

@@ -12,3 +12,4 @@
 | A plain record with the digest | Every client may write it. |
 | The agent's state directory keeps the digest | A snapshot of the host, or a copied volume on another agent, passes. |
 | The signed map has the digest | It would work. Each erasure would then need a new map at every host, and an outdated archive would have to withhold every record, because it cannot know which were erased. |
+- **Since 0.8.0:** An erasure [is final](../final-erasure.md). docs/known-issues.md says what remains of this bug.

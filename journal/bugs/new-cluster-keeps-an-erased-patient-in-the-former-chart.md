@@ -13,3 +13,4 @@
 - **Built and dropped:** The repetition that ends a restore deleted that binding, and every row that may belong to an erased patient. The expected failure then passed, but three tests failed.
   In `TestMarksOfAnErasedDuplicateEndWithTheNextCommand`, a list kept its incomplete mark. In two others, `import unbind` no longer knew the patient, although only that command releases the chart's member.
   A fix needs a whole unbinding inside restore, which is a run of the source with its own undo log and departures.
+- **Since 0.8.0:** An erasure [is final](../final-erasure.md). docs/known-issues.md says what remains of this bug.

@@ -11,3 +11,4 @@
 - **Rejected without a trial:** A later start time of the erasure would change the digest in today's format. But restore orders backups and erasures by that time, so it could skip new values as erased ones.
   A counter changes the format of the list and the digest that every client computes, which was too large a change for this release.
 - **Test:** `TestVolumeThatHasMissedARepetitionIsOutdated` in test/e2e is an expected failure.
+- **Since 0.8.0:** An erasure [is final](../final-erasure.md). docs/known-issues.md says what remains of this bug.
