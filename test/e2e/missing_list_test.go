@@ -62,9 +62,7 @@ func TestMissingImportedListIsNoEmptyResult(t *testing.T) {
 
 	admin.requireExit(0, "erase", "--patient", "7", "--yes")
 	requireSearch("AllergyIntolerance", http.StatusNotFound, "unknown_patient")
-	cli.putValue(patientKey, patientList)
-	requireSearch("AllergyIntolerance", http.StatusConflict, "incomplete_list")
-	requireSearch("Condition", http.StatusConflict, "incomplete_list")
+	requireSubstrings(t, cli.run(strings.NewReader(patientList), "put", "--correction", patientKey).stderr, "is erased")
 }
 
 // 0.6 user-9
