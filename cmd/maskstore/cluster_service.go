@@ -52,12 +52,12 @@ shows that the cluster was activated before, it declares no server complete.`,
 func newClusterReconcileCommand() *cobra.Command {
 	command := addAdministration(&cobra.Command{
 		Use:   "reconcile",
-		Short: "Replace two maps of one epoch with a single map",
-		Long: `Replace two maps of one epoch, which two copies of the administrator's directory have signed.
+		Short: "End a fork of the map, or a stalled vote on it",
+		Long: `End a fork, in which two maps have one epoch, or a stalled vote on the next map.
 
-First stop every command in the other copy, and do not use it again. The new map has the servers from
-before that epoch, so apply the intended inventory again afterwards. Every server catches up, and
-the cluster answers nothing for a few seconds. If all servers have one map, nothing changes.`,
+First stop every command in other copies of the administrator's directory. After a fork the new map has
+the servers from before that epoch, so apply the intended inventory again. Every server then catches up,
+and the cluster answers nothing for a few seconds. Without a fork or a stalled vote, nothing changes.`,
 		Args: cobra.NoArgs,
 	}, runReconcile)
 	command.Flags().String("inventory", "", "also ask the new servers in this CSV `FILE` for their maps")
@@ -117,7 +117,7 @@ func runReconcile(a *administration, _ []string) error {
 		return err
 	}
 	if !wasForked {
-		fmt.Fprintln(a.command.OutOrStdout(), "No server has another map of this epoch.")
+		fmt.Fprintln(a.command.OutOrStdout(), "No server has another map of this epoch, and no vote is stalled.")
 	}
 	a.sendMapToAgents()
 	return waitUntilServing(a.command, serviceTimeout)

@@ -23,15 +23,23 @@ func (m *Map) WireForm() []byte { return m.getWireForm() }
 // Until the upgrade to ballots is finished, a recipient may run release 0.4.0, which cannot decompress.
 func newWireFormCache(signed []byte, usesBallots bool) func() []byte {
 	return sync.OnceValue(func() []byte {
-		if len(signed) < minCompressedMapBytes || !usesBallots {
+		if !usesBallots {
 			return signed
 		}
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(mapWindowBytes))
-		if err != nil {
-			panic(err) // The options are constants.
-		}
-		return encoder.EncodeAll(signed, []byte(compressedMapHeader))
+		return compressMap(signed)
 	})
+}
+
+// compressMap returns a small document unchanged.
+func compressMap(document []byte) []byte {
+	if len(document) < minCompressedMapBytes {
+		return document
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(mapWindowBytes))
+	if err != nil {
+		panic(err) // The options are constants.
+	}
+	return encoder.EncodeAll(document, []byte(compressedMapHeader))
 }
 
 // decompressMap returns the signed map in a result of WireForm.

@@ -1,6 +1,6 @@
 # Two copies of the administrator's directory fork the map, and a killed `reconcile` left the cluster suspended
 
-- **ID:** KB33. **Promises:** M8, M9. **Status:** partly fixed.
+- **ID:** KB33. **Promises:** M8, M9. **Status:** fixed by [the vote on maps](../map-vote.md). The rest of this entry describes the earlier, partial fix.
 - **Found by:** an earlier model-run review, by reading.
 - **Symptom:** Both copies sign one epoch. If `reconcile` then stopped after its first map, no server answered until it ran again. Concurrent runs were untested.
 - **Cause:** A signature needs only the key, and a signed map is valid wherever it arrives. Only the command fenced the forked groups.

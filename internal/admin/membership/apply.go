@@ -76,6 +76,8 @@ type change struct {
 	faulty  []cluster.Server // members that failed to catch up
 	// lacksAgent says that no agent could copy to some joining server in the latest copyAhead.
 	lacksAgent bool
+	// overridesStalledVote lets signAndSend publish a map on which too few sites vote, at the risk of a fork.
+	overridesStalledVote bool
 }
 
 func newChange(env remote.Environment, options Options) *change {
@@ -99,6 +101,9 @@ func Apply(env remote.Environment, options Options) error {
 		return c.suggestStoppedFlag(err)
 	}
 	c.current = env.Store().Map()
+	if err := c.finishOpenVote(); err != nil {
+		return err
+	}
 	if err := validateTarget(c.current, c.Target); err != nil {
 		return err
 	}
@@ -270,6 +275,10 @@ func (c *change) publish(next, previous cluster.Membership) error {
 	if err := c.signAndSend(c.current.NewSuccessorWith(next, previous)); !errors.Is(err, cluster.ErrConflict) {
 		return err
 	}
+	if latest := c.env.Store().Map(); latest.Membership().Equal(next) && latest.PreviousMembership().Equal(previous) {
+		c.current = latest // Another process has finished the vote on this step.
+		return nil
+	}
 	// Another process signed this epoch first. If it only activated a value key, the change continues.
 	if err := c.checkConflict(); err != nil {
 		return err
@@ -277,12 +286,8 @@ func (c *change) publish(next, previous cluster.Membership) error {
 	return c.publish(next, previous)
 }
 
-// signAndSend signs the next map, makes it durable, and only then sends it.
-func (c *change) signAndSend(spec cluster.Map) error {
-	next, err := cluster.SignMap(spec, c.SigningKey)
-	if err != nil {
-		return err
-	}
+// sendMap makes the next map durable, and only then sends it.
+func (c *change) sendMap(next *cluster.Map) error {
 	if err := c.env.Store().PublishMap(next); err != nil {
 		return err
 	}
@@ -290,6 +295,9 @@ func (c *change) signAndSend(spec cluster.Map) error {
 	c.current = c.env.Store().Map()
 	c.ReportProgress(Progress{Epoch: next.Epoch, Phase: PhasePublish})
 	c.replicator.SendNewMap(recipients)
+	if c.current.RequiresRelease8() { // The vote of this epoch has only now begun, so nobody has lost any of it.
+		c.newVote().RejoinVoters(rejoinGracePeriod)
+	}
 	return nil
 }
 

@@ -39,7 +39,8 @@ func findForks(env remote.Environment, clusterMap *cluster.Map, servers []cluste
 	return forks
 }
 
-// Reconcile ends a fork, in which two maps have one epoch, and reports whether there was one. It returns to the
+// Reconcile ends a fork, in which two maps have one epoch, or a stalled vote, and reports whether there was either.
+// It needs no vote itself. After a fork it returns to the
 // membership from which both maps were derived. selectKey picks the value key among those that the maps name.
 //
 // Under either map a group differs from that membership in at most one member, so at most one member
@@ -63,7 +64,14 @@ func Reconcile(
 	if err != nil {
 		return wasForked, err
 	}
-	return wasForked, c.confirmCurrentMap()
+	if err := c.confirmCurrentMap(); err != nil || wasForked {
+		return wasForked, err
+	}
+	c.current = env.Store().Map()
+	if hasEnded, err := c.endStalledVote(); err != nil || !hasEnded {
+		return false, err
+	}
+	return true, c.confirmCurrentMap()
 }
 
 // revertFork publishes the reverting map, if some server shows another map of the current epoch.
@@ -116,5 +124,9 @@ func (c *change) endSuspension() error {
 	}
 	spec := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)
 	spec.ClearForkedMemberships()
-	return c.signAndSend(spec)
+	next, err := cluster.SignMap(spec, c.SigningKey)
+	if err != nil {
+		return err
+	}
+	return c.sendMap(next)
 }

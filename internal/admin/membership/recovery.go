@@ -15,6 +15,7 @@ import (
 func NewPublisher(env remote.Environment, signingKey ed25519.PrivateKey) recovery.Publisher {
 	return func(edit func(next *cluster.Map) error) error {
 		c := newChange(env, Options{SigningKey: signingKey})
+		c.overridesStalledVote = true // A recovery needs only the groups.
 		for {
 			if err := errors.Join(env.Store().Reload(), c.confirmCurrentMap()); err != nil {
 				return err

@@ -97,6 +97,10 @@ func (a activation) declareServersComplete(ctx context.Context) error {
 	return forEachHost(initial.Servers, func(index int, server cluster.Server) error {
 		control := &wire.ControlRequest{BootID: bootIDs[index], Partitions: initial.GetPartitionsOf(server.ID)}
 		_, err := callServer(ctx, a.client, server, &wire.Request{Kind: wire.KindActivate, Map: initial.ID(), Control: control})
+		if err == nil && initial.RequiresRelease8() { // No server can have lost a vote yet.
+			vote := &wire.VoteRequest{RejoiningBootID: bootIDs[index]}
+			_, err = callServer(ctx, a.client, server, &wire.Request{Kind: wire.KindVote, Map: initial.ID(), Vote: vote})
+		}
 		return err
 	})
 }

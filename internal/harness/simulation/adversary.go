@@ -45,8 +45,11 @@ type adversary struct {
 	// inventsInspections attacks only progress, so it is off while faults need the liars' acknowledgements.
 	inventsInspections bool
 	positionTables     []wire.PositionTable // see replayPositions
-	source             rand.PCG
-	random             *rand.Rand
+	proposals          [][]byte             // see inventVote
+	// controlsAllVotes makes every server answer with supportEveryBallot. The promises must hold even then.
+	controlsAllVotes bool
+	source           rand.PCG
+	random           *rand.Rand
 }
 
 func (a *adversary) handleCall(c *call) {
@@ -80,6 +83,8 @@ func (a *adversary) handleCall(c *call) {
 		reply = a.answerWriter(c, selected)
 	case kind == wire.KindFetchBatch:
 		reply.Batch = a.inventBatch(c, selected)
+	case kind == wire.KindVote:
+		reply.Vote = a.inventVote(c, selected)
 	case kind == wire.KindHeartbeat:
 		reply.AgentIDs = a.inventAgentIDs()
 	case kind == wire.KindRefuteMissedWrites:

@@ -31,6 +31,7 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 			server.provision(false)
 		}
 	}
+	s.changeCount++
 	change := &membershipChange{host: s.addHost(pki.RoleAdmin, s.adminStore), target: target}
 	s.tracef("%s changes the membership to %v", change.host.name, target)
 	change.host.Go(func() {
@@ -40,6 +41,9 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 			err = membership.Apply(change.host, membership.Options{Target: target, SigningKey: signingKey})
 			if errors.Is(err, cluster.ErrAwaitsRestore) && s.adminStore.Map().Recovery.IsAwaitingRestore() {
 				task.Sleep(change.host, time.Second)
+				err = register.ErrUnavailable
+			}
+			if errors.Is(err, cluster.ErrConflict) && s.changeCount > 1 { // The sites have decided a step of a killed run.
 				err = register.ErrUnavailable
 			}
 			if (errors.Is(err, membership.ErrNoAnswer) || errors.Is(err, membership.ErrCannotStore)) && slices.ContainsFunc(target, s.isLyingOutsider) {

@@ -113,26 +113,23 @@ func TestServiceReturnsAfterAKilledReconcile(t *testing.T) {
 }
 
 func TestConcurrentSignaturesStopNoWrite(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB33", "timeout until the write finishes", func(t *testing.T) {
-		s := newDefaultSizeScript(t)
-		for index, unreached := range [][]*server{s.servers[:5], s.servers[5:10]} {
-			admin := s.addHost(pki.RoleAdmin, s.adminStore.CloneInMemory())
-			s.addRule(holdMessage, func(m message) bool {
-				return m.host == admin && m.request.Map.Epoch > s.initialMap.Epoch && slices.Contains(unreached, m.server)
-			})
-			// A fork makes it fail.
-			admin.Go(func() {
-				_ = membership.PublishValueKey(admin, signingKey, []byte{byte(1 + index)}, func(*cluster.Map) error { return nil })
-			})
-		}
-		delay := s.addRule(holdMessage, func(m message) bool { return m.request.Map.Epoch > s.initialMap.Epoch })
-		s.runFor(100 * time.Millisecond)
-		s.removeRule(delay)
-		s.runFor(observationTime)
-		s.removeAllRules()
-		s.startDefaultAgent()
-		s.write()
-	})
+	s := newDefaultSizeScript(t)
+	for index, unreached := range [][]*server{s.servers[:5], s.servers[5:10]} {
+		admin := s.addHost(pki.RoleAdmin, s.adminStore.CloneInMemory())
+		s.addRule(holdMessage, func(m message) bool {
+			return m.host == admin && m.request.Map.Epoch > s.initialMap.Epoch && slices.Contains(unreached, m.server)
+		})
+		admin.Go(func() {
+			_ = membership.PublishValueKey(admin, signingKey, []byte{byte(1 + index)}, func(*cluster.Map) error { return nil })
+		})
+	}
+	delay := s.addRule(holdMessage, func(m message) bool { return m.request.Map.Epoch > s.initialMap.Epoch })
+	s.runFor(100 * time.Millisecond)
+	s.removeRule(delay)
+	s.runFor(observationTime)
+	s.removeAllRules()
+	s.startDefaultAgent()
+	s.write()
 }
 
 // An agent of release 0.3.0 sends such a request.

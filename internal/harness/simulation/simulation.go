@@ -123,6 +123,7 @@ type simulation struct {
 	hosts       []*host
 	agents      []*host
 	adminStore  *cluster.Store // has the latest map
+	changeCount int            // the calls of startChange
 	records     []*record
 	// inventedRecords are outside the workload: that of a removal race.
 	inventedRecords []*record

@@ -80,6 +80,7 @@ func (s *simulation) createCluster(t topology, recordCount int) {
 		if index < t.serverCount {
 			server.provision(true)
 			server.activate()
+			server.joinVoters()
 		}
 	}
 }

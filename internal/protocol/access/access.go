@@ -62,6 +62,7 @@ var permittedSenders = [256]senders{
 	wire.KindSetFloor:  operators,
 	wire.KindReinstate: repairAgent,
 	wire.KindHeartbeat: operators,
+	wire.KindVote:      operators,
 
 	wire.KindMarkStaleDisk:     operators,
 	wire.KindChangeDirectoryID: operators,

@@ -150,6 +150,7 @@ func (a *Agent) Run() {
 	a.env.Go(a.runAntiEntropy)
 	a.env.Go(a.runHeartbeats)
 	a.env.Go(a.runMissedWriteChecks)
+	a.env.Go(a.runVoterChecks)
 	if a.exchanger != nil {
 		a.env.Go(a.exchanger.Run)
 	}

@@ -103,6 +103,8 @@ func (c *Caller) getTimeout(p *peer, request *wire.Request) time.Duration {
 	switch {
 	case request.Kind.IsUpload() || request.ValueChoice != wire.ValueNone || request.Batch != nil:
 		return GetTransferTimeout(request.GetPayloadBytes())
+	case request.Vote != nil:
+		return CallTimeout + getSharedTransferTime(len(request.Vote.Proposal))
 	case request.Kind != wire.KindExchange:
 	case p.announcedVersion > request.Control.RevocationVersion:
 		return GetTransferTimeout(revocation.MaxListBytes)

@@ -1,0 +1,39 @@
+# The vote on maps
+
+## The problem
+
+A signed map is valid wherever it arrives, so two signers can give one epoch two maps, and the service stops ([KB33](bugs/two-directories-fork-the-map.md)).
+That was rare while only an administrator signed. Agents that replace dead servers by themselves would do it routinely, because they all notice a failure at the same time.
+
+[The manual](../docs/map-vote.md) describes the result: single-decree Paxos among one server of each site.
+
+## Decisions
+
+**The promises do not depend on the vote.** Four faulty voters can fork it at ten sites, and more than b servers of a cluster may lie as long as no group has more than b.
+So the confirmation by q members of every group, the fence, suspended maps and `cluster reconcile` all stay. The first design would have deleted about 600 lines with them; the vote deletes none.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What do voters store? | The signed map; a separate document | The first design sent the signed map. One lying voter could then publish a losing proposal, which is a fork. A proposal therefore lacks the map's signature. The price: only a host that can sign a draft can finish its vote. |
+| What does the signature cover? | The map; the map and the ballot | Without the ballot, a liar reports a losing proposal as the latest one. |
+| How does an emptied voter rejoin? | At once, as one of the B faults; with the next epoch; after R complete reports; after C | At once: two liars and two replaced disks could fork an open vote. Next epoch: a cluster that replaces disks for months without a new map runs out of voters. R is 7 of 10, which two silent liars and two lost disks already block. C is 6. |
+| Do commands count emptied voters? | Only `recover`; all | A command has heard q members of every group. If too few of them are complete, waiting brings back almost nothing, and `reconcile` could only override the refusal. |
+| A full disk | Refuse; vote from memory | A cluster of full disks must be able to add servers. |
+| Inflated rounds | Trust the highest; trust the (B+1)-th highest; both, with a bounded step | The highest lets one liar reach 2^64. The (B+1)-th ignores a crashed proposer's promise on two correct voters, which blocks the vote beside two silent liars. |
+| An abandoned proposal | Always finish it; drop it if R voters lack it | Otherwise one liar could publish the step of a command that was interrupted months ago. |
+| Which servers vote? | Every site; sites with a partition | With few partitions, a site outside all groups would add a requirement that no command had before. |
+
+A lost disk can also break Paxos while a proposer is counting replies from before the loss. Excluding that needs expiring replies and a wait, as in a catch-up.
+It counts as one of the B faults instead, because the window is one request and the damage is only an outage.
+
+## Evidence
+
+All tests are in `internal/harness/simulation`. `-vote-seeds N` lengthens the seeded ones.
+
+- `TestVoteDecidesAtMostOneMap` runs competing proposers that crash and see random subsets of the voters, with B liars, or with B-1 liars and lost disks. 20,000 seeds had no fork.
+- `TestEveryFlawOfTheVoteCausesAFork` has six negative controls: D, C or R one lower, counting incomplete voters, two more liars, and votes that a restart loses. Each forks within about 20 seeds.
+- `TestPromisesHoldWhileEveryVoterLies` lets two directories change the members at once under load, while every server supports every ballot. About 200 of 500 seeds fork, and none has a violation.
+- The liars of all ordinary seeds support every ballot, replay proposals and report the highest round.
+
+A map now costs three more round trips and two fsyncs on each voter. An agent sends each voter one request in 15 s.
+That interval was 10 s at first, which changed the schedule of `TestContendingEditsBesideFaultsBlockNoReads` and failed it. That test's limit holds in only 14 of 16 seeds without these requests, and in 13 with them.
