@@ -10,7 +10,6 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/util/clock"
 )
 
 // Limits are the numbers of concurrent operations at which a client changes its behavior.
@@ -26,6 +25,8 @@ type Limits struct {
 	SlotCount int
 	// Above MaxCount, operations are refused, which bounds the client's memory.
 	MaxCount int
+	// RoundTimeout, unless 0, gives a saturated client rounds and batched reads on any network. The simulator sets it.
+	RoundTimeout time.Duration
 }
 
 // DefaultLimits are those of a real client. See journal/client-batching.md.
@@ -53,12 +54,11 @@ var (
 //
 // This file has the first two transitions, and batcher.go has the last.
 type scheduler struct {
-	engine          *Engine
-	limits          Limits
-	boundStartBatch func()       // allocated once
-	queueingDelay   atomic.Int64 // the latest plan's round-trip time above rpc.Health.MinRoundTrip
-	hasBacklog      atomic.Bool  // that plan's members confirm the queue
-	hasLeader       atomic.Bool  // a call of startBatch is due; written under mutex
+	engine        *Engine
+	limits        Limits
+	queueingDelay atomic.Int64 // the latest plan's round-trip time above rpc.Health.MinRoundTrip
+	hasBacklog    atomic.Bool  // that plan's members confirm the queue
+	batcher
 
 	mutex          sync.Mutex // also guards the fields of each job that say so
 	operationCount int
@@ -66,13 +66,9 @@ type scheduler struct {
 	freeSlotCount  int
 	reads          map[wire.RecordID]*job // each record's latest unfinished shareable read
 	queue          []*job                 // wait for a slot; an entry counts only while its job isQueued
-	batch, spare   []*job                 // have a slot
-	batchTimer     clock.Timer
-	unflushed      []*server
 	activity       activityMeter
 	deadlines      deadlineFilter
 	window         congestionWindow
-	foreign        foreignDelayMeter
 }
 
 func (s *scheduler) submit(o *Operation) {

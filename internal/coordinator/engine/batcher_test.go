@@ -76,32 +76,13 @@ func TestOperationCanceledInItsBatchSendsNothing(t *testing.T) {
 }
 
 func TestCommitIsFlushedWithoutALaterOperation(t *testing.T) {
-	for _, delay := range []time.Duration{0, maxBatchDelay} {
+	for _, timeout := range []time.Duration{0, maxBatchDelay} {
 		f := newFixture(t, alwaysSaturated)
 		write := f.startWrite(time.Second)
 		f.runFor(time.Millisecond)
-		f.scheduler.queueingDelay.Store(int64(delay))
+		f.scheduler.roundTimeout.Store(int64(timeout))
 		requireEqual(t, "error", f.waitFor(write), nil)
-		f.runFor(delay)
+		f.runFor(timeout)
 		requireEqual(t, "number of Commits", f.requestCounts[wire.KindCommit], len(f.links))
-	}
-}
-
-func TestOnlyASaturatedClientDelaysItsBatches(t *testing.T) {
-	saturationCount := DefaultLimits.SaturationCount
-	for _, test := range []struct {
-		operationCount          int
-		queueingDelay, expected time.Duration
-	}{
-		{saturationCount - 1, time.Second, 0},
-		{saturationCount, minBatchDelay - 1, 0},
-		{saturationCount, minBatchDelay, minBatchDelay},
-		{saturationCount, time.Second, maxBatchDelay},
-	} {
-		s := scheduler{limits: DefaultLimits, operationCount: test.operationCount}
-		s.queueingDelay.Store(int64(test.queueingDelay))
-		if actual := s.getBatchDelayLocked(); actual != test.expected {
-			t.Errorf("batch delay is %v for %+v", actual, test)
-		}
 	}
 }

@@ -90,6 +90,7 @@ func New(options Options) *Engine {
 	s := &e.scheduler
 	s.engine, s.limits, s.reads = e, cmp.Or(options.Limits, DefaultLimits), map[wire.RecordID]*job{}
 	s.freeSlotCount, s.boundStartBatch = s.limits.SlotCount, s.startBatch
+	s.boundEndRound, s.batchReads.engine = s.endRound, e
 	return e
 }
 
@@ -140,6 +141,7 @@ func (e *Engine) getServer(description cluster.Server) *server {
 		OnMalformed: func() { e.recordMalformedReply(s) },
 		Clock:       e.options.Clock,
 		Downlink:    &e.downlink,
+		Round:       &e.scheduler.round,
 		OnBatchEnd:  e.scheduler.requestFlush,
 		NewLink:     func(receiver rpc.Receiver) rpc.Link { return e.options.NewLink(description, receiver) },
 	})

@@ -58,16 +58,28 @@ func (e *Engine) Evidence() []Evidence {
 	return evidence
 }
 
-// recordObservations learns from the read that x has completed.
-func (e *Engine) recordObservations(now time.Duration, x *execution) {
-	j, observations := x.job.Load(), x.read.Observations()
-	e.planner.recordContention(j.record, observations.IsContended, x.load)
+// observedRead describes how a finished read has run.
+type observedRead struct {
+	record    wire.RecordID
+	view      *view
+	members   []*server
+	load      load
+	isNarrow  bool
+	isRoutine bool
+	startedAt time.Duration
+}
+
+// recordObservations learns from a finished read.
+func (e *Engine) recordObservations(now time.Duration, read *register.Read, x observedRead) {
+	observations := read.Observations()
+	e.planner.recordValueSize(len(read.Result().Value))
+	e.planner.recordContention(x.record, observations.IsContended, x.load)
 	missed := observations.Mismatched
 	if !observations.IsContended {
 		missed |= observations.Dissenting | observations.Refusing
 	}
 	if x.isNarrow {
-		e.planner.recordHedge(x.read.IsHedged())
+		e.planner.recordHedge(read.IsHedged())
 		if observations.Late.Len() <= x.view.clusterMap.Faults { // otherwise the client or its link was slow
 			missed |= observations.Late
 		}
@@ -80,17 +92,17 @@ func (e *Engine) recordObservations(now time.Duration, x *execution) {
 		x.members[member].laggingCount.Add(1)
 	}
 	for member := range observations.Mismatched.All {
-		e.recordForgery(x.members[member], j.record, wire.ForgeryDigestMismatch)
+		e.recordForgery(x.members[member], x.record, wire.ForgeryDigestMismatch)
 	}
 	if observations.IsContended && now-x.startedAt > slowJobTime {
 		return // Correct members commit newer versions meanwhile, and auditing those would double the reads in a congestion.
 	}
 	// A member that has just proved its lie needs no audit.
 	for member := range (observations.Unconfirmed &^ observations.Mismatched).All {
-		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) && e.audits.TryWithdraw(now) {
+		if s, claim := x.members[member], read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) && e.audits.TryWithdraw(now) {
 			epoch, expiresAt := x.view.clusterMap.Epoch, x.startedAt+quorum.EvidenceWindow
-			options := register.ReadOptions{IsRoutine: j.readOptions.IsRoutine}
-			e.options.Go(func() { e.auditClaim(s, j.record, claim, epoch, expiresAt, options) })
+			options := register.ReadOptions{IsRoutine: x.isRoutine}
+			e.options.Go(func() { e.auditClaim(s, x.record, claim, epoch, expiresAt, options) })
 		}
 	}
 }

@@ -163,7 +163,9 @@ func (l *mockLink) Flush() {
 		}
 		if l.busyUntil = max(l.busyUntil, f.now) + l.serviceTime; delay != dropReply && request.Kind != wire.KindCommit {
 			f.AfterFunc(l.busyUntil-f.now+l.roundTrip+delay, func() {
-				l.receiver.HandleReply(f.now, reply)
+				if !l.receiver.HoldReply(f.now, wire.AppendReply(nil, reply)[wire.HeaderBytes:]) {
+					l.receiver.HandleReply(f.now, reply)
+				}
 				l.receiver.HandleBatchEnd()
 			})
 		}

@@ -15,8 +15,7 @@ type operationState struct {
 	prepare *register.Prepare
 	store   *register.Store
 
-	buffers   planBuffers
-	heldReply wire.Reply // see resume
+	buffers planBuffers
 }
 
 var statePool = sync.Pool{New: func() any { return new(operationState) }}

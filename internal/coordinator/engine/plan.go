@@ -38,6 +38,8 @@ const (
 	supersededCommitInterval = 8
 	// contentionMemory is the number of uncontended reads after which a record no longer counts as contended.
 	contentionMemory = 8
+	// A client expects large values while more than one in largeValueWeight is.
+	largeValueWeight = 16
 )
 
 // load classifies a client by its operations.
@@ -70,15 +72,17 @@ func (m *activityMeter) recordStart(now time.Duration) bool {
 type planner struct {
 	hedgeMargin atomic.Int32 // the share, out of hedgeMarginScale, that is added to the expected delay
 	// contended holds fingerprints of record IDs. The lowest byte counts the reads until one is forgotten.
-	contended   [256]atomic.Uint32
-	readCount   atomic.Uint32
-	nextDecayAt atomic.Int64
+	contended       [256]atomic.Uint32
+	readCount       atomic.Uint32
+	nextDecayAt     atomic.Int64
+	largeValueScore atomic.Int32 // see recordValueSize
 }
 
 // planRequest describes the operation that needs a plan.
 type planRequest struct {
 	record       wire.RecordID
 	load         load
+	isShared     bool // the plan is for any uncontended record
 	isProbe      bool
 	isCollecting bool // the read waits for every member until its hedge delay
 	isRegular    bool // the read needs no write quorum of holders
@@ -96,7 +100,7 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	spareCount := r.demoteSuspects(suspects, thresholds.Exclusion)
 	isResponsive := !slices.ContainsFunc(r.order[:thresholds.Exclusion], func(member uint8) bool { return !r.responsive.Contains(int(member)) })
 	isBusy := request.load != loadIdle && isResponsive && !request.isProbe && !request.isCollecting
-	isNarrow = isBusy && !request.needsWriteQuorum && !p.isContended(request.record)
+	isNarrow = isBusy && !request.needsWriteQuorum && (request.isShared || !p.isContended(request.record))
 
 	plan = register.Plan{Order: r.order, AskCount: thresholds.Exclusion, ValueCount: 1, AsksPendingValues: request.load != loadSaturated}
 	switch {
@@ -152,10 +156,8 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 }
 
 // chooseHedgeDelay returns the time within which the first memberCount members should answer.
-func (p *planner) chooseHedgeDelay(r *ranking, memberCount int) (delay time.Duration) {
-	for _, member := range r.order[:memberCount] {
-		delay = max(delay, r.estimates[member].timeout)
-	}
+func (p *planner) chooseHedgeDelay(r *ranking, memberCount int) time.Duration {
+	delay := r.findTimeout(memberCount)
 	delay += delay * time.Duration(p.hedgeMargin.Load()) / hedgeMarginScale
 	return min(max(delay, minHedgeDelay), maxHedgeDelay)
 }
@@ -277,6 +279,19 @@ func (p *planner) recordHedge(isHedged bool) {
 		p.hedgeMargin.CompareAndSwap(margin, margin-1)
 	}
 }
+
+// recordValueSize may lose a concurrent update, which only changes a later plan.
+func (p *planner) recordValueSize(valueBytes int) {
+	switch score := p.largeValueScore.Load(); {
+	case valueBytes > rpc.MaxSmallBytes:
+		p.largeValueScore.Store(min(score+largeValueWeight, 4*largeValueWeight))
+	case score > 0:
+		p.largeValueScore.Store(score - 1)
+	}
+}
+
+// expectsLargeValues reports whether so many recent values were large that hashing them needs more than one core.
+func (p *planner) expectsLargeValues() bool { return p.largeValueScore.Load() > 2*largeValueWeight }
 
 func (p *planner) getContentionSlot(record wire.RecordID) (slot *atomic.Uint32, fingerprint uint32) {
 	return &p.contended[record[4]], binary.BigEndian.Uint32(record[8:]) << 8

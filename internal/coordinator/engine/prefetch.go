@@ -2,9 +2,6 @@ package engine
 
 import "pickett.example/maskstore/internal/util/prefetch"
 
-// heldReplyBytes covers the frame of a usual reply without its value.
-const heldReplyBytes = 192
-
 // Prefetch implements rpc.Prefetcher.
 func (j *job) Prefetch(depth int) {
 	if depth == 0 {
@@ -17,15 +14,9 @@ func (j *job) Prefetch(depth int) {
 	switch e := j.execution; {
 	case e == nil:
 	case depth == 1:
-		prefetch.LoadValue(&e.flat.flatReplies)
-	case e.flat.phase != phaseSuspended:
-		prefetch.LoadValue(&e.executionProgress)
-		prefetch.LoadValue(e.operationState)
-	case e.flat.awaitedCount > 1:
-		prefetch.LoadCapacity(e.flat.frames, heldReplyBytes)
-	default: // The reply resumes the operation.
 		prefetch.LoadValue(e)
-		prefetch.LoadSlice(e.flat.value, heldReplyBytes)
+	case !e.hasReplies:
+		prefetch.LoadValue(e.operationState)
 	}
 	j.mutex.Unlock()
 }

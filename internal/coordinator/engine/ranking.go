@@ -114,6 +114,14 @@ func (r *ranking) demoteSuspects(suspects quorum.Set, count int) (demotedCount i
 	return demotedCount
 }
 
+// findTimeout returns the longest timeout of the first memberCount members.
+func (r *ranking) findTimeout(memberCount int) (longest time.Duration) {
+	for _, member := range r.order[:memberCount] {
+		longest = max(longest, r.estimates[member].timeout)
+	}
+	return longest
+}
+
 // getQueueingDelay returns the mean time that requests to the first x members spend in queues.
 func (r *ranking) getQueueingDelay() (delay time.Duration) {
 	for _, member := range r.order[:r.thresholds.Exclusion] {

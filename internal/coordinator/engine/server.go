@@ -14,8 +14,12 @@ import (
 type server struct {
 	cluster.Server
 	peer *rpc.Peer
+	// These belong to the readBatch.
+	frames          rpc.Frames
+	hasAwaitedFrame bool
 
 	isUnflushed           atomic.Bool  // listed in scheduler.unflushed
+	isAwaited             atomic.Bool  // a plan relies on its unflushed lookups
 	missScore             atomic.Int32 // see recordMisses
 	unsentAccusationCount atomic.Int32
 	exclusionCount        atomic.Int32

@@ -115,7 +115,9 @@ func (l *simulatedLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 				l.receiver.HandleFailure(attempt.ID, attempt.ID, err)
 				return
 			}
-			l.receiver.HandleReply(l.host.Now(), reply)
+			if !l.receiver.HoldReply(l.host.Now(), wire.AppendReply(nil, reply)[wire.HeaderBytes:]) {
+				l.receiver.HandleReply(l.host.Now(), reply)
+			}
 			l.receiver.HandleBatchEnd()
 		}
 	}

@@ -223,6 +223,12 @@ func (c *connection) handleInput(data []byte) {
 	c.inputBudget.AddInput(len(data), 1+len(data)/tlsconn.MaxRecordBytes)
 	body, frameBytes, err := wire.SplitFrame(c.input)
 	for ; err == nil && body != nil && c.closure.Err == nil; body, frameBytes, err = wire.SplitFrame(c.input) {
+		if c.handler.HoldReply(c.workstation.Now(), body) {
+			c.unansweredCount--
+			c.input = c.input[frameBytes:]
+			c.inputBudget.AddFrame(len(body), false, false, c.requestCount)
+			continue
+		}
 		var reply wire.Reply
 		if err = wire.DecodeReply(body, &reply); err != nil {
 			break

@@ -96,12 +96,21 @@ func (s *simulation) drawSettings() settings {
 		clockDrift:         drawElement[time.Duration](s.random, 0, 40),
 		hasFrozenWallClock: s.drawBool(0.3),
 		planSource:         drawElement(s.random, fixedPlans, productionPlans, productionPlans, productionPlans, randomPlans, randomPlans, randomPlans),
-		engineLimits:       drawElement(s.random, engine.DefaultLimits, engine.Limits{BatchingCount: 1, SaturationCount: 1 + s.random.IntN(3), SlotCount: 2, MaxCount: 1000}),
+		engineLimits:       drawElement(s.random, engine.DefaultLimits, s.drawLowLimits()),
 		maxSyncDuration:    drawElement(s.random, time.Millisecond, time.Millisecond, 100*time.Millisecond, 3*time.Second),
 		segmentBytes:       drawElement(s.random, 256, 512, 2048),
 		retention:          drawElement(s.random, time.Millisecond, 0, 0),
 		maxPendingCount:    drawElement(s.random, 0, 0, 0, 1, 2),
 	}
+}
+
+// drawLowLimits lets a client with a few calls count as saturated. In a third of these seeds, it always works in rounds.
+func (s *simulation) drawLowLimits() engine.Limits {
+	limits := engine.Limits{BatchingCount: 1, SaturationCount: 1 + s.random.IntN(3), SlotCount: 2, MaxCount: 1000}
+	if limits.SaturationCount == 1 {
+		limits.RoundTimeout = 10 * time.Millisecond
+	}
+	return limits
 }
 
 // drawAdversary makes up to b servers Byzantine, mostly members of the first record's group.

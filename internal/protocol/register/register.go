@@ -8,9 +8,6 @@
 //   - report, sooner or later, a reply or a failure for every request except Commit;
 //   - pass times from a clock that includes suspend, read before the call;
 //   - call Start again when the cluster map changes.
-//
-// The first Start changes nothing outside the operation, and its requests depend only on its arguments, the options
-// and the inspections. So a driver may discard the operation, and recreate it when the first replies have arrived.
 package register
 
 import (

@@ -33,6 +33,14 @@ func PeekIDs(ids []uint64, frames []byte) []uint64 {
 	return ids
 }
 
+// PeekHeader returns the kind and the ID in the body of a request or a reply, or zeros if that is too short.
+func PeekHeader(body []byte) (kind Kind, id uint64) {
+	if len(body) < idOffset+8 {
+		return 0, 0
+	}
+	return Kind(body[0] &^ extensionFlag), binary.BigEndian.Uint64(body[idOffset:]) &^ InspectionFlag
+}
+
 // PeekPartialID returns the ID of the frame that begins with prefix, if prefix is long enough.
 func PeekPartialID(prefix []byte) (id uint64, hasID bool) {
 	if len(prefix) < HeaderBytes+idOffset+8 {
@@ -44,12 +52,10 @@ func PeekPartialID(prefix []byte) (id uint64, hasID bool) {
 // iterateBodies iterates over the complete frames whose bodies have at least minBytes.
 func iterateBodies(frames []byte, minBytes int) func(yield func(body []byte) bool) {
 	return func(yield func([]byte) bool) {
-		for rest := frames; ; {
-			body, frameBytes, _ := SplitFrame(rest)
-			if body == nil || (len(body) >= minBytes && !yield(body)) {
+		for _, body := range IterateBodies(frames) {
+			if len(body) >= minBytes && !yield(body) {
 				return
 			}
-			rest = rest[frameBytes:]
 		}
 	}
 }

@@ -170,23 +170,41 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 	r.retireIfIdleLocked(now)
 }
 
+func (s *connection) HoldReply(now time.Duration, body []byte) (isHeld bool) {
+	if isHeld = s.acceptReply() && s.route.receiver.HoldReply(now, body); isHeld {
+		s.recordDemand(now, len(body))
+	}
+	return isHeld
+}
+
 func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool) {
-	r, c := s.route, s.route.client
-	if !s.hasNewReply && c.IsRevoked(s.identity) { // The replies of one read share a check.
-		s.Abort(pki.ErrRevoked)
+	if !s.acceptReply() {
 		return true
 	}
-	s.hasNewReply = true
-	isExpected = r.receiver.HandleReply(now, reply)
-	if !isExpected || !c.HasSocket {
-		return isExpected
+	if isExpected = s.route.receiver.HandleReply(now, reply); isExpected {
+		s.recordDemand(now, len(reply.Value))
 	}
-	if len(reply.Value) > c.getValueLimit(now) {
+	return isExpected
+}
+
+// acceptReply aborts s if its server is revoked. The replies of one read share a check.
+func (s *connection) acceptReply() bool {
+	if !s.hasNewReply && s.route.client.IsRevoked(s.identity) {
+		s.Abort(pki.ErrRevoked)
+		return false
+	}
+	s.hasNewReply = true
+	return true
+}
+
+func (s *connection) recordDemand(now time.Duration, byteCount int) {
+	switch r := s.route; {
+	case !r.client.HasSocket:
+	case byteCount > r.client.getValueLimit(now):
 		r.demand.Store(busyDemand)
-	} else if r.demand.Load() < busyDemand {
+	case r.demand.Load() < busyDemand:
 		r.demand.Add(1)
 	}
-	return true
 }
 
 func (s *connection) HandleRefusal(now time.Duration, id uint64, cutoff wire.Priority) {

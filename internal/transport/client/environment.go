@@ -52,9 +52,10 @@ type ConnectionHandler interface {
 	// HandleGrant receives the answer to the request for a cookie with which every connection
 	// begins. It shows that the server accepts the client. issued is nil if there is no cookie.
 	HandleGrant(issued *control.Grant, keys datagram.Keys, address netip.AddrPort)
-	// These six are those of rpc.Receiver. HandleUploadProgress may overlap any other call.
+	// These seven are those of rpc.Receiver. HandleUploadProgress may overlap any other call.
 	IsAwaited(id uint64) bool
 	PrefetchCalls(ids []uint64)
+	HoldReply(now time.Duration, body []byte) (isHeld bool)
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
 	HandleProgress(now time.Duration, partialBytes int)
 	HandleUploadProgress(now time.Duration)

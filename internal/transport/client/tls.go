@@ -114,14 +114,18 @@ func (t *tlsConnection) expectReply(request *wire.Request) {
 	if request.Kind == wire.KindTicket { // Its follow-up may carry announcements, and may arrive at any later time.
 		t.followUpLimit = max(t.followUpLimit, limit)
 	}
-	if isOnly := t.unansweredCount.Add(1) == 1; isOnly || limit > t.replyLimit.Load() {
+	t.expectReplies(1, limit)
+}
+
+// expectReplies is expectReply for count requests whose replies have at most limit bytes.
+func (t *tlsConnection) expectReplies(count int, limit int32) {
+	if isOnly := t.unansweredCount.Add(int64(count)) == int64(count); isOnly || limit > t.replyLimit.Load() {
 		t.replyLimit.Store(max(limit, t.followUpLimit))
 	}
 }
 
-func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// admitLocked records the requests from attempt.ID to lastID, unless it returns why the connection cannot take them.
+func (t *tlsConnection) admitLocked(attempt rpc.Attempt, lastID uint64) error {
 	now := attempt.QueuedAt
 	hasOldCertificate := t.ownSerial != t.host.options.Credentials.Identity().Serial
 	if t.isRetired.Load() || hasOldCertificate || now-t.lastSendAt >= tlsconn.MaxIdleTime || t.Session.NeedsRenewal(now) {
@@ -133,11 +137,20 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	if t.stalledBytes.Load() > 0 && t.host.stalledBytes.Load() > maxStalledBytes {
 		return errStalled
 	}
+	t.lastSendAt, t.lastDeadline = max(t.lastSendAt, now), max(t.lastDeadline, attempt.Deadline)
+	t.firstID, t.lastID = min(cmp.Or(t.firstID, attempt.ID), attempt.ID), max(t.lastID, lastID)
+	return nil
+}
+
+func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.admitLocked(attempt, attempt.ID); err != nil {
+		return err
+	}
 	if len(request.Value) > wire.MaxSmallValueBytes && t.GetLagBytes() > maxLagBytes {
 		return errLagging
 	}
-	t.lastSendAt, t.lastDeadline = max(t.lastSendAt, now), max(t.lastDeadline, attempt.Deadline)
-	t.firstID, t.lastID = min(cmp.Or(t.firstID, attempt.ID), attempt.ID), max(t.lastID, attempt.ID)
 	numbered := *request
 	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
 	numbered.AsksBacklog = attempt.AsksBacklog
@@ -233,6 +246,11 @@ func (t *tlsConnection) HandleFrame(body []byte, messages *tlsconn.Messages) err
 		t.unansweredCount.Add(-1)
 		t.input.AddFrame(len(body), false, false, t.requestCount.Load())
 		t.handler.HandleRefusal(t.batchTime, id, cutoff)
+		return nil
+	}
+	if t.handler.HoldReply(t.batchTime, body) {
+		t.unansweredCount.Add(-1)
+		t.input.AddFrame(len(body), false, false, t.requestCount.Load())
 		return nil
 	}
 	if err := wire.DecodeReply(body, &messages.Reply); err != nil {

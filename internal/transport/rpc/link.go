@@ -88,6 +88,8 @@ type Receiver interface {
 	PrefetchCalls(ids []uint64)
 	// HandleReply does not retain reply. It returns false if reply is a duplicate or answers no recent request.
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
+	// HoldReply may precede the decoding of a reply's frame. If it has copied body for a Round, the Link omits HandleReply.
+	HoldReply(now time.Duration, body []byte) (isHeld bool)
 	// IsAwaited reports whether a handler would still use the reply with id.
 	IsAwaited(id uint64) bool
 	// HandleProgress reports input that completed no reply, and so shows only that the connection works.

@@ -35,6 +35,8 @@ type PeerOptions struct {
 	NewLink func(Receiver) Link
 	// Downlink, if set, is shared with the client's other Peers.
 	Downlink *Downlink
+	// Round, if set, is shared likewise.
+	Round *Round
 	// OnBatchEnd, if set, is called after each batch of ReplyHandler calls,
 	// so that the requests which they queued can be flushed together.
 	OnBatchEnd func()
@@ -54,6 +56,8 @@ type Peer struct {
 	isUploading    atomic.Bool     // likewise; see Attempt.IsBehindUpload
 	cutoff         cutoffReport
 	timerCallbacks sync.WaitGroup
+
+	roundState
 
 	latestInspection atomic.Pointer[wire.Inspection] // written under mutex and read without it
 
@@ -78,6 +82,7 @@ type Peer struct {
 func NewPeer(options PeerOptions) *Peer {
 	p := &Peer{clock: options.Clock, onBatchEnd: options.OnBatchEnd, onMalformed: options.OnMalformed}
 	p.downlink = cmp.Or(options.Downlink, new(Downlink))
+	p.round = cmp.Or(options.Round, new(Round))
 	p.Link = options.NewLink(receiver{p})
 	return p
 }
@@ -149,17 +154,25 @@ func (p *Peer) SendValue(
 	if request.Kind == wire.KindTicket {
 		c.ticketNumber = p.health.ticketLoss.allocateNumber()
 	}
-	p.waitingCount++
+	if request.Kind.IsLookup() {
+		p.lastLookupID = c.id
+	}
 	if p.largeBytes == 0 {
 		p.uploadSilentSince = now
 	}
 	p.addLargeBytesLocked(largeBytes)
+	p.startWaitingLocked(now, 1, timeout)
+	return nil
+}
+
+// startWaitingLocked follows the transmission of callCount requests.
+func (p *Peer) startWaitingLocked(now time.Duration, callCount int, timeout time.Duration) {
+	p.waitingCount += int32(callCount)
 	p.silentSince = cmp.Or(p.silentSince, now)
 	if p.health.waitingSince.Load() == 0 {
 		p.health.waitingSince.Store(int64(now))
 	}
 	p.scheduleCheckLocked(now, min(timeout, silenceTimeout))
-	return nil
 }
 
 func (p *Peer) addLargeBytesLocked(byteCount int) {

@@ -14,13 +14,15 @@ type Prefetcher interface {
 
 // PrefetchCalls makes one pass for each link of the chain, so that the cache misses of all calls overlap.
 func (r receiver) PrefetchCalls(ids []uint64) {
+	if !r.round.isOpen.Load() { // Otherwise another core will handle the replies.
+		r.prefetchCalls(ids)
+	}
+}
+
+func (r receiver) prefetchCalls(ids []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, id := range ids {
-		if index := int(id % maxCallCount); index < len(r.calls.slots) {
-			prefetch.LoadValue(&r.calls.slots[index])
-		}
-	}
+	r.prefetchSlotsLocked(ids)
 	for depth := range PrefetchDepth {
 		for _, id := range ids {
 			if c := r.calls.findCall(id); c != nil {
@@ -28,6 +30,14 @@ func (r receiver) PrefetchCalls(ids []uint64) {
 					handler.Prefetch(depth)
 				}
 			}
+		}
+	}
+}
+
+func (r receiver) prefetchSlotsLocked(ids []uint64) {
+	for _, id := range ids {
+		if index := int(id % maxCallCount); index < len(r.calls.slots) {
+			prefetch.LoadValue(&r.calls.slots[index])
 		}
 	}
 }

@@ -64,6 +64,7 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 	}
 	r.recordInputLocked(now)
 	r.mutex.Unlock()
+	r.recordArrival(reply.Kind, reply.ID)
 	if isExpected && handler != nil {
 		handler.HandleReply(tag, reply)
 	}
@@ -159,6 +160,7 @@ func (r receiver) HandleFailure(firstID, lastID uint64, err error) {
 	if errors.Is(err, ErrMalformedReply) && r.onMalformed != nil {
 		r.onMalformed()
 	}
+	r.prepareFailure(firstID, lastID, err)
 	var failed []call
 	now := r.clock.Now()
 	r.mutex.Lock()

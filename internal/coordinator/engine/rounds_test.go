@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const localRoundTrip = 200 * time.Microsecond
+
+// newRoundFixture returns a saturated client on a local network, whose next read runs in a batch.
+func newRoundFixture(t *testing.T) *fixture {
+	f := newFixture(t, alwaysSaturated)
+	for member, link := range f.links {
+		link.roundTrip = localRoundTrip + time.Duration(member)*10*time.Microsecond
+	}
+	f.readAtIntervals(100, time.Second) // The estimates follow.
+	f.runFor(time.Second)
+	f.readAtIntervals(1, 10*time.Millisecond)
+	clear(f.requestCounts)
+	return f
+}
+
+func (f *fixture) startBatchRead() *testOperation {
+	f.t.Helper()
+	read := f.startRead(DefaultTimeout)
+	f.runFor(localRoundTrip / 2)
+	requireEqual(f.t, "number of reads in the batch", len(f.scheduler.batchReads.activeSlots), 1)
+	return read
+}
+
+// showPending makes the first holderCount members list the fixture's version as pending in a Read, and all in a Fetch.
+func (f *fixture) showPending(committed wire.Version, holderCount int, isCompleted bool) {
+	for member, link := range f.links {
+		link.alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
+			reply.Committed = committed
+			if member < holderCount || (isCompleted && request.Kind == wire.KindFetch) {
+				reply.Versions = []wire.Version{f.version}
+			} else {
+				reply.ValueVersion, reply.Value = wire.Version{}, nil
+			}
+			return 0
+		}
+	}
+}
+
+func TestBatchReadAsksOnlyTheNearestMembers(t *testing.T) {
+	f := newRoundFixture(t)
+	read := f.startBatchRead()
+	f.requireValue(read, "old")
+	requireEqual(t, "latency", read.latency, f.links[4].roundTrip)
+	requireEqual(t, "number of Reads", f.requestCounts[wire.KindRead], 5)
+	requireEqual(t, "rounds", read.Trace.Rounds, 1)
+	requireEqual(t, "epoch", read.ReadResult.Epoch, 1)
+	f.requireReleased()
+	requireEqual(t, "phase", f.scheduler.getPhase(), noRound)
+}
+
+func TestBatchReadsOutvoteAndNameAForger(t *testing.T) {
+	f := newRoundFixture(t)
+	f.links[0].alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
+		if len(reply.Value) > 0 {
+			reply.Value = []byte("forged")
+		}
+		return 0
+	}
+	for range 5 { // The members take turns to send the value.
+		f.requireValue(f.startBatchRead(), "old")
+	}
+	requireEqual(t, "digest mismatches", f.Evidence()[0].DigestMismatches, 1)
+}
+
+func TestBatchReadHedgesWithoutStartingAgain(t *testing.T) {
+	f := newRoundFixture(t)
+	f.links[4].alter = dropEveryReply
+	read := f.startBatchRead()
+	f.requireValue(read, "old")
+	requireEqual(t, "number of Reads", f.requestCounts[wire.KindRead], 9)
+	expectBetween(t, "the latency", read.latency, 1, 2*minHedgeDelay)
+}
+
+func TestBatchReadConfirmsAWriteInFlightWithoutAWriteBack(t *testing.T) {
+	f := newRoundFixture(t)
+	committed := f.version
+	f.setValue([]byte("new"))
+	f.showPending(committed, 6, true)
+	f.planner.recordContention(wire.RecordID{}, true, loadSaturated)
+	read := f.startBatchRead()
+	f.requireValue(read, "new")
+	requireEqual(t, "rounds", read.Trace.Rounds, 2)
+	requireEqual(t, "number of Stores", f.requestCounts[wire.KindStore], 0)
+}
+
+func TestBatchReadOfAnAbandonedWriteWritesItBack(t *testing.T) {
+	f := newRoundFixture(t)
+	committed := f.version
+	f.setValue([]byte("new"))
+	f.showPending(committed, 6, false)
+	f.requireValue(f.startBatchRead(), "new")
+	expectBetween(t, "the number of Stores", f.requestCounts[wire.KindStore], 2, 3)
+	f.requireReleased()
+}
+
+// The peers learn of an inspection from the replies. It must not count as one that preceded the requests.
+func TestBatchReadKeepsTheInspectionsOfItsStart(t *testing.T) {
+	f := newRoundFixture(t)
+	committed, number := f.version, uint64(1)
+	f.setValue([]byte("new"))
+	f.alterAllLinks(func(_ *wire.Request, reply *wire.Reply) time.Duration {
+		number++
+		reply.Committed, reply.Versions = committed, []wire.Version{f.version}
+		reply.LatestInspection, reply.MissedByNumber = wire.Inspection{OpeningID: 1, Number: number}, number
+		return 0
+	})
+	read := f.startBatchRead()
+	requireErrors(t, f.waitFor(read), register.ErrUnavailable)
+}
+
+func TestCanceledBatchReadReleasesItsSlot(t *testing.T) {
+	f := newRoundFixture(t)
+	f.alterAllLinks(dropEveryReply)
+	read := f.startBatchRead()
+	f.Cancel(&read.Operation, context.Canceled)
+	requireErrors(t, f.waitFor(read), register.ErrUnavailable, context.Canceled)
+	f.runFor(minRequestTimeout + maxRoundTimeout)
+	f.requireReleased()
+	requireEqual(t, "phase", f.scheduler.getPhase(), noRound)
+}
+
+func TestBatchReadFetchesALargeValueAsAnExecution(t *testing.T) {
+	f := newRoundFixture(t)
+	f.setValue(make([]byte, 2*wire.MaxSmallValueBytes))
+	for range 3 {
+		f.requireValue(f.startBatchRead(), string(f.value))
+	}
+	read := f.startRead(DefaultTimeout)
+	f.requireValue(read, string(f.value))
+	requireEqual(t, "rounds of a client that expects large values", read.Trace.Rounds, 1)
+}
+
+func TestSlowMembersDelayNoRound(t *testing.T) {
+	f := newRoundFixture(t)
+	timeout := f.scheduler.roundTimeout.Load()
+	var delay time.Duration
+	for _, link := range f.links[:2] {
+		link.alter = func(*wire.Request, *wire.Reply) time.Duration { return delay }
+	}
+	for range 300 {
+		delay += 50 * time.Microsecond
+		f.planner.recordContention(wire.RecordID{}, true, loadSaturated) // The read asks every member.
+		read := f.startRead(DefaultTimeout)
+		f.requireValue(read, "old")
+		expectBetween(t, "the latency", read.latency, 1, minRoundTimeout)
+		requireEqual(t, "round timeout", f.scheduler.roundTimeout.Load(), timeout)
+	}
+}
+
+func TestUnsaturatedOrDistantClientHasNoRounds(t *testing.T) {
+	distant, unsaturated := newFixture(t, alwaysSaturated), newRoundFixture(t)
+	unsaturated.scheduler.limits.SaturationCount = 2
+	for _, f := range []*fixture{distant, unsaturated} {
+		f.startRead(DefaultTimeout)
+		f.runFor(localRoundTrip / 2)
+		requireEqual(t, "phase", f.scheduler.getPhase(), noRound)
+	}
+}
