@@ -13,13 +13,17 @@ func (r *Read) isNextMemberSpare() bool {
 // askSpareProviders asks each spare that has reported for the value of its highest version, unless the read has that value.
 func (r *Read) askSpareProviders() {
 	plan := &r.group.Plan
-	if plan.SpareCount == 0 || r.omitsValue || r.reported&^r.valueProviders == 0 || r.awaitsFirstProviders() {
+	if plan.SpareCount == 0 || r.omitsValue || r.reported&^r.valueProviders == 0 {
 		return
 	}
 	for member := range (r.selectMembers(r.asked, plan.SpareCount) & r.reported &^ r.valueProviders).All {
 		first := &r.reports[member].first
 		c := r.getCandidate(first.getHighest())
 		if c.hasValue() || first.valueBytes > wire.MaxSmallValueBytes {
+			continue
+		}
+		// The plan has no time for the transfer of a larger value, so its copies start at once.
+		if first.valueBytes <= maxUnlimitedValueBytes && r.awaitsFirstProviders() {
 			continue
 		}
 		request := r.prepareRequest(wire.KindFetch)
