@@ -57,6 +57,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Recovery of a hot record](recovery-of-a-hot-record.md)
 - [Tuning hot reads on separate machines](wide-area-tuning.md)
 - [The client's cost at the peak](flat-first-round.md)
+- [A saturated client works in rounds](client-rounds.md)
+- [Fewer packets for workstations](workstation-packets.md)
 - [Lost datagrams caused handshakes, which caused more loss](loss-and-handshakes.md)
 - [One budget for the memory that no caller has reserved](abandoned-transfers.md)
 - [Frames beyond a server's memory budgets wait on its disk](transfer-spool.md)

@@ -1,5 +1,7 @@
 # The client's cost at the peak
 
+[Rounds](client-rounds.md) have since replaced this design.
+
 ## Problem
 
 At the peak of release 0.5.0 the clients used more CPU than the servers: 87 against 74 µs per operation, at 1.5 times etcd's throughput.

@@ -3,7 +3,7 @@
 - **ID:** 0.6 listed-19. **Status:** open. **Found by:** the [simulator's campaigns](../simulation-campaigns.md), and the [last checks of release 0.6.0](../last-checks-0.6.md#511000-seeds-not-a-million).
 - **Symptom:** Operations did not finish within a progress check, in the seeds below.
 - **Cause:** Unknown. Any change of the protocol or the simulator gives a seed another schedule, so a seed that passes now shows no fix.
-- **Test:** `TestSeedsOfACampaignMakeProgress` is an expected failure for the last two seeds, which also stall at 451e203b. At 6a615427 the other seven pass. Neither 2,511 seeds from 301,065,000 with `--steady-writers` nor 3,548 from 610,420,000 with `--small-tables` had a stall.
+- **Test:** None. The last two seeds stall at 451e203b and e4e99052, and later changes have given them other schedules. At 6a615427 the other seven pass. Neither 2,511 seeds from 301,065,000 with `--steady-writers` nor 3,548 from 610,420,000 with `--small-tables` had a stall.
   Nor had 6,032 seeds from 800,000,000, or 4,476 from 801,000,000 with `--steady-writers`, at 5085f192.
   The second range found [checker-3](checker-omits-an-evicted-conditional-write.md). Those ranges are small: 511,000 seeds of release 0.6.0 had four stalls.
 
