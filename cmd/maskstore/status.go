@@ -17,16 +17,17 @@ const statusTimeout = 5 * time.Second
 
 func newStatusCommand() *cobra.Command {
 	var stoppedServers, stoppedSites []string
+	var selectedSite string
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show each server's state, the suspects and the remaining fault tolerance",
-		Long: `Show each server's state, the servers that the repair agents suspect, undecided records,
+		Short: "Show each site's state, the suspects and the remaining fault tolerance",
+		Long: `Show the state of the sites and servers, the servers that the repair agents suspect, undecided records,
 certificates that expire within 30 days, and how many more failures the weakest group tolerates.
 
 It exits with 0 only if all servers are active, no record is undecided, no archive fails, and a
 repair agent reaches every server. With --can-stop or --can-stop-site, it exits with 0 only if every
 affected group would keep a write quorum and a repair agent could activate the servers again. It
-stops nothing.`,
+stops nothing. With --site, it exits with 0 if all servers of that site are active.`,
 		Example: "  maskstore status\n  maskstore status --can-stop s3 --can-stop-site site-7",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,6 +43,11 @@ stops nothing.`,
 					return usageError{err}
 				}
 			}
+			if command.Flag("site").Changed {
+				if err := report.SelectSite(selectedSite); err != nil {
+					return usageError{err}
+				}
+			}
 			if err := printReport(command, report, func() error { return report.WriteText(command.OutOrStdout()) }); err != nil {
 				return err
 			}
@@ -53,6 +59,9 @@ stops nothing.`,
 	addJSONFlag(command)
 	command.Flags().StringSliceVar(&stoppedServers, "can-stop", nil, "check whether stopping the server with this `ID` is safe (repeatable)")
 	command.Flags().StringArrayVar(&stoppedSites, "can-stop-site", nil, "check whether stopping all servers of this `SITE` is safe (repeatable)")
+	command.Flags().StringVar(&selectedSite, "site", "", "list the servers of this `SITE`, and fail only if one of them is not active")
+	command.MarkFlagsMutuallyExclusive("site", "can-stop")
+	command.MarkFlagsMutuallyExclusive("site", "can-stop-site")
 	return command
 }
 

@@ -91,6 +91,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings agent.Report)
 		BallotEpoch:        clusterMap.BallotEpoch,
 		MembershipChanging: len(clusterMap.PreviousServers) > 0,
 		Forked:             clusterMap.IsSuspended() || slices.ContainsFunc(servers, hasForkedMap),
+		Sites:              summarizeSites(servers),
 		Servers:            servers,
 		Report:             findings,
 		SuspendedRecords:   clusterMap.Recovery.ListSuspendedRecords(),

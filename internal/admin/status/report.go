@@ -43,6 +43,7 @@ type Report struct {
 	UnfinishedCommand *commandlock.Holder `json:"unfinished_command,omitempty"`
 	CommandError      string              `json:"command_error,omitempty"`
 
+	Sites        []Site   `json:"sites"`
 	Servers      []Server `json:"servers"` // parallel to the map's servers
 	RepairAgents []Agent  `json:"repair_agents"`
 	// Report merges the findings of the agents that answered.
@@ -54,7 +55,8 @@ type Report struct {
 	Domains   *domainloss.Report `json:"domains,omitempty"`
 	StopCheck *StopCheck         `json:"stop_check,omitempty"`
 
-	clusterMap *cluster.Map
+	clusterMap   *cluster.Map
+	selectedSite *Site // see SelectSite
 }
 
 // CountReachableServers returns the number of servers that have exchanged their map and revocation list with this host.
@@ -121,6 +123,8 @@ func (r *Report) Err() error {
 		return cluster.ErrNotActivated
 	case r.Forked:
 		return cluster.ErrFork
+	case r.selectedSite != nil:
+		return r.selectedSite.requireActiveServers()
 	case r.StopCheck != nil && r.StopCheck.Safe:
 		return nil
 	case r.StopCheck != nil:

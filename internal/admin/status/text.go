@@ -16,18 +16,11 @@ const (
 	minListedBacklog = 100
 )
 
-// WriteText prints the servers as a table, and then the findings.
+// WriteText prints the sites and the servers as tables, and then the findings.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SERVER\tSITE\tRELEASE\tRECORDS\tSTATE")
-	for _, server := range r.Servers {
-		if server.State == StateUnreachable {
-			fmt.Fprintf(table, "%s\t%s\t-\t-\t%s: %s\n", server.ID, server.Site, server.State, server.Detail)
-		} else {
-			state := strings.TrimSuffix(server.State+": "+server.Detail, ": ")
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", server.ID, server.Site, server.Release, server.RecordCount, state)
-		}
-	}
+	r.writeSites(table)
+	r.writeServers(table)
 	fmt.Fprintf(table, "\nCluster %s, epoch %d: b=%d, groups of %d, write quorum %d.\n", r.ClusterID, r.Epoch, r.Faults, r.GroupSize, r.WriteQuorum)
 	if r.BallotEpoch == 0 {
 		fmt.Fprintln(table, `The cluster refuses all writes until you run "maskstore cluster finish-upgrade".`)
@@ -108,7 +101,7 @@ func (r *Report) writeFindings(output io.Writer) {
 		}
 		if len(agent.UnorderedDisks) > 0 {
 			fmt.Fprintf(output, "Repair agent %s cannot tell whether %s run on disks that have been replaced. "+
-				"Start every server. If none runs on a snapshot or an earlier volume, set accept_unordered_disks = true in that agent's repair.toml, and restart it.\n",
+				"If none runs on a snapshot or an earlier volume, set accept_unordered_disks = true in that agent's repair.toml, and restart it.\n",
 				agent.ID, strings.Join(agent.UnorderedDisks, ", "))
 		}
 		if agent.ArchiveError != "" {
