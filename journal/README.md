@@ -9,6 +9,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 
 - [Quorum sizing](quorum-sizing.md)
 - [The read rule](read-rule.md)
+- [The downtime read](downtime-read.md)
 - [Pages, follow-ups and the read's decision](bounded-reads.md)
 - [Write-back and Commit](write-back.md)
 - [The timestamp rule](timestamp-rule.md)

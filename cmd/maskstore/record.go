@@ -43,6 +43,9 @@ func newGetCommand() *cobra.Command {
 	command.Flags().String("version-file", "", "write the record's version to `FILE`, for --if-version")
 	command.Flags().Var(new(versionFlag), "version", "write the value of `VERSION`, which history has listed, instead of the current one")
 	command.Flags().Bool("allow-incomplete", false, "write a list even if it lacks resources that an import could not store")
+	command.Flags().Bool("last-known", false, "during an outage, write a value that may be stale, and its age to standard error")
+	command.MarkFlagsMutuallyExclusive("last-known", "version")
+	command.MarkFlagsMutuallyExclusive("last-known", "version-file")
 	return command
 }
 
@@ -56,7 +59,9 @@ func runGet(command *cobra.Command, key string) (err error) {
 	defer func() { err = cmp.Or(versionFile.Close(), err) }()
 	var record maskstore.Record
 	err = runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
-		if version := command.Flag("version").Value.(*versionFlag).version; version != nil {
+		if isLastKnown, _ := command.Flags().GetBool("last-known"); isLastKnown {
+			record.Value, err = getLastKnownValue(ctx, command, client, key)
+		} else if version := command.Flag("version").Value.(*versionFlag).version; version != nil {
 			record, err = client.GetVersion(ctx, key, *version)
 		} else {
 			record, err = client.Get(ctx, key)
@@ -76,6 +81,21 @@ func runGet(command *cobra.Command, key string) (err error) {
 	}
 	_, writeError := fmt.Fprintln(versionFile, record.Version)
 	return cmp.Or(writeError, err)
+}
+
+// getLastKnownValue prints what is known about the value's age.
+func getLastKnownValue(ctx context.Context, command *cobra.Command, client *maskstore.Client, key string) ([]byte, error) {
+	record, err := client.GetLastKnown(ctx, key)
+	if err != nil && !errors.Is(err, maskstore.ErrIncomplete) {
+		return nil, err
+	}
+	verdict := "Warning: the value may be stale."
+	if record.IsCurrent {
+		verdict = "The value is current."
+	}
+	command.PrintErrf("%s It was written at or after %s. %d servers have no later value, and %d claim one.\n",
+		verdict, record.WrittenAfter.Format(time.RFC3339), record.ConfirmingServers, record.DisputingServers)
+	return record.Value, err
 }
 
 func newPutCommand() *cobra.Command {

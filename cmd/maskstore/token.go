@@ -32,7 +32,8 @@ func newTokenAddCommand() *cobra.Command {
 		Long: `Create a token for certain keys, and print it. Only its hash is stored, so it cannot be shown again.
 A running gateway accepts it within 2 s, and writes NAME to its audit log.
 
-A rule is read:PATTERN or write:PATTERN. write also allows reading and deleting. A pattern matches
+A rule is read:PATTERN, write:PATTERN or last-known:PATTERN. write also allows reading and deleting.
+Only last-known allows the downtime read, whose values may be stale. A pattern matches
 whole keys: * stands for one segment between slashes, and a final ** for the rest of the key.`,
 		Example: `  maskstore token add pharmacy --allow 'read:Patient/*/MedicationRequest' --expires 90d > pharmacy.token
   maskstore token add portal-7 --allow 'read:Patient/7/**' --allow 'write:Patient/7/note'`,
@@ -57,7 +58,7 @@ whole keys: * stands for one segment between slashes, and a final ** for the res
 			return err
 		},
 	}
-	command.Flags().StringArrayVar(&rules, "allow", nil, "allow what `RULE` names: read:PATTERN or write:PATTERN; repeatable")
+	command.Flags().StringArrayVar(&rules, "allow", nil, "allow what `RULE` names: read:PATTERN, write:PATTERN or last-known:PATTERN; repeatable")
 	command.Flags().StringVar(&expiry, "expires", token.NoExpiry, "`WHEN` the token expires: a period such as 90d or 12h, or a date in UTC")
 	requireFlags(command, "allow")
 	return command

@@ -33,11 +33,13 @@ func (h *handler) checkAccess(c *call, operation, key string) *problem {
 		return convertError(err)
 	}
 	permission := token.Write
-	if isRead(operation) {
+	if operation == operationLastKnown {
+		permission = token.LastKnown
+	} else if isRead(operation) {
 		permission = token.Read
 	}
 	if !caller.Scope.AllowsAccess(permission, key) {
-		return problemForbidden.withDetail("the token %q may not %v the key %q", caller.Name, permission, key)
+		return problemForbidden.withDetail("the token %q lacks the permission %v for the key %q", caller.Name, permission, key)
 	}
 	return nil
 }

@@ -370,6 +370,40 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/last-known/{key}:
+    get:
+      operationId: getLastKnown
+      summary: Return a value that may be stale, during an outage
+      description: Needs the permission last-known. An absent or deleted record gives 503, never 404.
+      parameters:
+        - name: key
+          in: path
+          required: true
+          description: 1 to 512 bytes of UTF-8, percent-encoded.
+          schema: {type: string, minLength: 1, maxLength: 512}
+        - $ref: "#/components/parameters/AllowIncompleteList"
+      responses:
+        "200":
+          description: A value that the record has once had. It has no ETag.
+          headers:
+            Maskstore-Freshness:
+              schema: {type: string, enum: [current, may-be-stale]}
+            Maskstore-Written-After:
+              description: The time of the record's creation or its last unconditional write.
+              schema: {type: string, format: date-time}
+            Maskstore-Confirming-Servers:
+              description: The number of servers that have no later value.
+              schema: {type: integer}
+            Maskstore-Disputing-Servers:
+              description: The number of servers that claim a later value.
+              schema: {type: integer}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/IncompleteList"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPIDocument

@@ -25,12 +25,15 @@ const (
 	operationPut     = "put"
 	operationPatch   = "patch"
 	operationDelete  = "delete"
+
+	operationLastKnown = "last_known"
 	// conditionalSuffix separates conditional writes in the metrics, because they take several times as long.
 	conditionalSuffix = "_if"
 )
 
 func isRead(operation string) bool {
-	return slices.Contains([]string{operationGet, operationExists, operationList, operationWatch, operationHistory}, operation)
+	reads := []string{operationGet, operationExists, operationList, operationWatch, operationHistory, operationLastKnown}
+	return slices.Contains(reads, operation)
 }
 
 // operationMemory obtains the memory of one operation on the cluster, for a record whose value has currentBytes.

@@ -24,8 +24,9 @@ type readResult struct {
 	valueBytes   int  // also if Value is omitted
 	isIncomplete bool // the caller has allowed an incomplete list, and the response must say that this is one
 	listTypes    envelope.ListTypes
-	provenance   string // see records.Metadata
-	isAbsent     bool   // Such a list may have been deleted. It reads as empty, because a 404 would hide its gap.
+	provenance   string            // see records.Metadata
+	isAbsent     bool              // Such a list may have been deleted. It reads as empty, because a 404 would hide its gap.
+	freshness    records.Freshness // only of operationLastKnown
 }
 
 // formatETag returns the ETag that the conditions of a write match.
@@ -53,12 +54,16 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
 		var metadata records.Metadata
 		var value []byte
-		if r.version.IsZero() {
+		var found records.Record
+		switch {
+		case r.operation == operationLastKnown:
+			found, record.freshness, err = h.store.ReadLastKnown(ctx, r.key, limit)
+			metadata, value = found.GetMetadata(), found.Value
+		case r.version.IsZero():
 			metadata, value, err = h.store.ReadIfNeeded(ctx, r.key, limit, needsValue)
-		} else {
-			var archived records.Record
-			archived, err = h.store.ReadArchivedVersion(ctx, r.key, r.version, limit)
-			metadata, value = archived.GetMetadata(), archived.Value
+		default:
+			found, err = h.store.ReadArchivedVersion(ctx, r.key, r.version, limit)
+			metadata, value = found.GetMetadata(), found.Value
 		}
 		if err != nil {
 			return err

@@ -38,7 +38,11 @@ func (h *handler) serveRead(c *call, r read, estimate memoryEstimate) {
 	case failure == nil:
 		header.Set("Content-Type", "application/octet-stream")
 		header.Set("Content-Length", strconv.Itoa(record.valueBytes))
-		header.Set("ETag", record.formatETag())
+		if r.operation == operationLastKnown {
+			setFreshnessHeaders(header, record.freshness)
+		} else {
+			header.Set("ETag", record.formatETag())
+		}
 		header.Set(writerHeader, record.Writer)
 		_, _ = c.Write(record.Value)
 	case failure.Status == http.StatusNotModified:

@@ -43,6 +43,7 @@ var routes = []route{
 	{chartsPrefix + "{id}", []string{http.MethodGet}, (*handler).serveChart},
 	{watchPrefix + "{key}", []string{http.MethodGet}, (*handler).serveWatch},
 	{historyPrefix + "{key}", []string{http.MethodGet}, (*handler).serveHistory},
+	{lastKnownPrefix + "{key}", []string{http.MethodGet}, (*handler).serveLastKnown},
 	{openAPIPath, []string{http.MethodGet, http.MethodHead}, (*handler).serveOpenAPIDocument},
 }
 

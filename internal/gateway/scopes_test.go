@@ -29,6 +29,8 @@ const (
 	percentKey    = "Patient/7%2F70/MedicationRequest"
 )
 
+const lastKnownRule = "last-known:Patient/7/**"
+
 var scopeTestKeys = []string{
 	medications7, medications70, allergies7, allergies70, patient7, nestedKey, dottedKey, suffixedKey, percentKey,
 	"Patient/70", "Patient/7/", "Patient//MedicationRequest", "patient/7/MedicationRequest", "/" + medications7,
@@ -56,6 +58,7 @@ var (
 		{[]string{"read:**"}, scopeTestKeys, nil},
 		{[]string{"write:**"}, scopeTestKeys, scopeTestKeys},
 		{[]string{"write:unrelated"}, nil, nil},
+		{[]string{lastKnownRule}, nil, nil},
 	}
 )
 
@@ -90,6 +93,7 @@ func listHistoryTargets(pattern, key string) (targets []string) {
 }
 
 var routeCases = []routeCase{
+	{pattern: lastKnownPrefix + "{key}", method: http.MethodGet, listTargets: listEncodings},
 	{pattern: historyPrefix + "{key}", method: http.MethodGet, listTargets: listHistoryTargets},
 	{pattern: recordsPrefix + "{key}", method: http.MethodGet, listTargets: listEncodings},
 	{pattern: recordsPrefix + "{key}", method: http.MethodHead, listTargets: listEncodings},
@@ -145,6 +149,13 @@ func checkRouteWithScope(t *testing.T, route routeCase, scope scopeCase) {
 	allowedKeys := scope.readableKeys
 	if route.isWrite {
 		allowedKeys = scope.writableKeys
+	}
+	// A last-known rule allows only its own route, and no other rule allows that.
+	if strings.HasPrefix(route.pattern, lastKnownPrefix) {
+		allowedKeys = nil
+		if scope.rules[0] == lastKnownRule {
+			allowedKeys = chart7
+		}
 	}
 	var expectedRefusals []string
 	for _, key := range scopeTestKeys {

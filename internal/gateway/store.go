@@ -15,6 +15,7 @@ type recordStore interface {
 	ReadVersion(ctx context.Context, key string, limit *records.MemoryLimit) (maskstore.Version, error)
 	ReadHistory(ctx context.Context, request records.HistoryRequest, limit *records.MemoryLimit) (records.History, error)
 	ReadArchivedVersion(ctx context.Context, key string, version maskstore.Version, limit *records.MemoryLimit) (records.Record, error)
+	ReadLastKnown(ctx context.Context, key string, limit *records.MemoryLimit) (records.Record, records.Freshness, error)
 	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
 	GetGroupSize() int
 }

@@ -92,6 +92,9 @@ func checkReports(t *testing.T, cli commandLine, cluster *devcluster.Cluster) {
 	cli.requireExit(0, "status", "--can-stop", "s1", "--can-stop-site", "site-2")
 	requireSubstrings(t, cli.requireExit(1, "status", "--can-stop", "s1,s2,s3").stdout, "NOT safe")
 	cli.requireExit(2, "status", "--can-stop", "s10")
+	cli.requireExit(0, "status", "--site", "site-2")
+	cli.requireExit(2, "status", "--site", "site-10")
+	cli.requireExit(4, "get", "--last-known", "never written")
 
 	cli.putValue("inspected", "\x1b[2Jpenicillin")
 	inspection := cli.readReport(0, "inspect", "inspected")

@@ -51,6 +51,15 @@ func (e *Engine) getPriority(now time.Duration, caller uint64) wire.Priority {
 	return 1 + wire.Priority(xxh3.HashSeed(input[:], seed)%uint64(wire.MaxCallPriority))
 }
 
+// GetReadPriority returns the priority of a Read that the caller sends with Call.
+func (e *Engine) GetReadPriority(caller uint64) wire.Priority {
+	if !e.options.Store.Map().RequiresRelease8() {
+		return 0
+	}
+	e.prioritySeed.CompareAndSwap(0, e.options.Random())
+	return e.getPriority(e.options.Clock.Now(), caller)
+}
+
 // startShedding precedes the first request in an epoch. seed is random.
 //
 // Servers never shed a repair, nor a write that has stored its value or met another writer. Those have used the servers already.

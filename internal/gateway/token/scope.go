@@ -8,27 +8,28 @@ import (
 	"unicode/utf8"
 )
 
-// Permission is what a Rule allows. Each includes the lower ones.
+// Permission is what a Rule allows.
 type Permission uint8
 
 // The permissions. Write includes Read, because the result of a condition or of a patch's test reveals the value.
 const (
 	Read Permission = iota + 1
 	Write
+	// LastKnown allows the downtime read. No other permission includes it, because its values may be stale.
+	LastKnown
 )
 
-func (p Permission) String() string {
-	if p == Write {
-		return "write"
-	}
-	return "read"
-}
+var permissionNames = map[Permission]string{Read: "read", Write: "write", LastKnown: "last-known"}
+
+func (p Permission) String() string { return permissionNames[p] }
+
+func (p Permission) includes(other Permission) bool { return p == other || p == Write && other == Read }
 
 const (
 	separator      = "/"
 	anySegment     = "*"  // one segment that is not empty
 	anyKeySuffix   = "**" // the rest of a key, which is not empty
-	ruleSyntaxHelp = "expected read:PATTERN or write:PATTERN, such as read:Patient/*/MedicationRequest"
+	ruleSyntaxHelp = "expected read:PATTERN, write:PATTERN or last-known:PATTERN, such as read:Patient/*/MedicationRequest"
 )
 
 // Rule gives a permission for the keys that match a pattern. Its text is PERMISSION:PATTERN.
@@ -41,7 +42,7 @@ type Rule struct {
 func ParseRule(text string) (Rule, error) {
 	name, pattern, _ := strings.Cut(text, ":")
 	rule := Rule{segments: strings.Split(pattern, separator)}
-	for _, permission := range []Permission{Read, Write} {
+	for _, permission := range []Permission{Read, Write, LastKnown} {
 		if strings.EqualFold(name, permission.String()) {
 			rule.permission = permission
 		}
@@ -99,7 +100,7 @@ func (r Rule) matchesKey(key string) bool {
 type Scope []Rule
 
 // fullScope is that of a token in the token file.
-var fullScope = Scope{{permission: Write, segments: []string{anyKeySuffix}}}
+var fullScope = Scope{{Write, []string{anyKeySuffix}}, {LastKnown, []string{anyKeySuffix}}}
 
 // ParseScope parses at least one rule.
 func ParseScope(rules []string) (Scope, error) {
@@ -119,5 +120,5 @@ func ParseScope(rules []string) (Scope, error) {
 
 // AllowsAccess reports whether s gives permission for key.
 func (s Scope) AllowsAccess(permission Permission, key string) bool {
-	return slices.ContainsFunc(s, func(rule Rule) bool { return rule.permission >= permission && rule.matchesKey(key) })
+	return slices.ContainsFunc(s, func(rule Rule) bool { return rule.permission.includes(permission) && rule.matchesKey(key) })
 }
