@@ -263,6 +263,7 @@ func (a *administration) applyChange(stoppedIDs []string, isUrgent bool, getTarg
 	options := membership.Options{
 		Target: target, SigningKey: authority.Key(), StoppedIDs: stoppedIDs, ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents,
 		Agents: a.configuration.RepairAgents, PollCopyJob: a.PollCopyJob, StateDirectory: a.configuration.StateDirectory,
+		SitesToRevoke: plan.RemovedSites.ListUnfinishedSites(),
 	}
 	var revokedClients []provision.Certificate
 	if len(plan.RemovedSites.ListSitesThatLoseClients()) > 0 {

@@ -103,6 +103,9 @@ type Map struct {
 	// Release8Epoch is the first epoch in which the protocol rules of release 0.8.0 apply, or 0. It never changes once
 	// it is set. Like BallotEpoch, it locks out the programs that lack those rules.
 	Release8Epoch uint64 `json:"requires_release_0.8.0_since_epoch,omitempty"`
+	// SitesToRevoke names the sites that the last finished change has removed, and whose revocation follows its closing
+	// epoch. So every copy of the administrator's directory notices a missing revocation. It needs RequiresRelease8.
+	SitesToRevoke []string `json:"sites_to_revoke,omitempty"`
 	// Recovery is the document's extension line.
 	Recovery Recovery `json:"-"`
 

@@ -62,6 +62,8 @@ type Options struct {
 	SendMapToAgents func()
 	// PrepareClosing, if set, must succeed before the closing epoch, after which no map names the removed servers.
 	PrepareClosing func() error
+	// SitesToRevoke becomes the closing map's.
+	SitesToRevoke []string
 	// Agents copy the records ahead of each epoch, through PollCopyJob. Without any, this host does.
 	Agents      []cluster.Server
 	PollCopyJob func(cluster.Server, agent.CopyJob) (agent.CopyProgress, error)
@@ -272,7 +274,11 @@ func (c *change) publish(next, previous cluster.Membership) error {
 	if err := c.checkRecoverySuspension(next, previous); err != nil {
 		return err
 	}
-	if err := c.signAndSend(c.current.NewSuccessorWith(next, previous)); !errors.Is(err, cluster.ErrConflict) {
+	spec := c.current.NewSuccessorWith(next, previous)
+	if len(previous.Servers) == 0 && spec.RequiresRelease8() {
+		spec.SitesToRevoke = c.SitesToRevoke
+	}
+	if err := c.signAndSend(spec); !errors.Is(err, cluster.ErrConflict) {
 		return err
 	}
 	if latest := c.env.Store().Map(); latest.Membership().Equal(next) && latest.PreviousMembership().Equal(previous) {

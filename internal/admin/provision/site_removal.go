@@ -46,7 +46,7 @@ type RemovedSite struct {
 	// WillLoseUnknownClients applies to a site for which this directory has only servers. It may be an old copy,
 	// so the other certificates that the site has by then are revoked. The site can return under its name.
 	WillLoseUnknownClients bool `json:"will_lose_unknown_clients"`
-	// NeedsChoice means that the unfinished change has dropped the site, and nothing here says whether its clients stay.
+	// NeedsChoice means that an interrupted change has dropped the site, and nothing here says whether its clients stay.
 	NeedsChoice bool `json:"needs_choice,omitempty"`
 	// HasLostClients means that the site's clients should stay, but an interrupted removal has revoked them.
 	HasLostClients bool `json:"has_lost_clients,omitempty"`
@@ -79,6 +79,11 @@ func (r SiteRemoval) WriteText(output io.Writer) {
 // ListSitesToRevoke returns the sites with WillBeRevoked.
 func (r SiteRemoval) ListSitesToRevoke() []string {
 	return r.listSites(func(site RemovedSite) bool { return site.WillBeRevoked })
+}
+
+// ListUnfinishedSites returns the sites whose removal the closing epoch does not finish.
+func (r SiteRemoval) ListUnfinishedSites() []string {
+	return r.listSites(func(site RemovedSite) bool { return site.WillBeRevoked || site.NeedsChoice })
 }
 
 // ListSitesThatLoseClients returns the sites with WillBeRevoked or WillLoseUnknownClients.
@@ -124,7 +129,7 @@ func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (S
 		return nil, err
 	}
 	savedSites := saved.Sites
-	establishedSites := slices.Concat(savedSites, listServerSites(i.store.Map().GetOriginalMembership().PreviousServers))
+	establishedSites := slices.Concat(savedSites, i.store.Map().SitesToRevoke, listServerSites(i.store.Map().GetOriginalMembership().PreviousServers))
 	// The choice for these sites is saved, or is this command's.
 	decidedSites := slices.Concat(savedSites, listServerSites(i.store.Map().Membership().ListTargetServers()))
 	sites, targetSites := slices.Concat(establishedSites, decidedSites), listServerSites(target)
