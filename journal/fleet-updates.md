@@ -5,6 +5,7 @@ Each renewed certificate and each new value key had to be copied to every workst
 | Decision | Alternative | Reason |
 |---|---|---|
 | An ordinary record for each host | An enrollment service, or a field of the map | A service needs the authority's key online. Every host downloads the whole map. A record is already replicated and voted on. |
+| Its record ID has a marker, and servers refuse a client's writes of such IDs | A list of the IDs in the map, or a signature check by servers | The list grows with the fleet, and servers see only ciphertext. A host reads without a write-back, which is safe because no document withdraws anything. |
 | The keys are encrypted to each host's own key | Encrypt each key under the previous one | A thief has the previous key, and could get the record from one breached server. |
 | The host replaces its two files | Keep the updates in the state directory | Every loader would have to merge two sources, and an operator who looks at `certificate_file` would see an expired certificate. |
 | A call that lacks a key fetches it and continues | Only poll | A host that was switched off would fail its first calls, and `key activate` would have to wait for the interval. |

@@ -39,7 +39,7 @@ func (s *Store) StartHostUpdates() {
 
 // installHostUpdate fails only if the cluster does not answer. It logs an update that it cannot install.
 func (s *Store) installHostUpdate(ctx context.Context) error {
-	record, err := s.Read(ctx, hostupdate.FormatKey(s.coordinator.Identity()))
+	record, err := s.readHostUpdate(ctx)
 	if err != nil && !errors.Is(err, ErrUndecryptable) {
 		return err
 	}
@@ -50,6 +50,30 @@ func (s *Store) installHostUpdate(ctx context.Context) error {
 		s.coordinator.Logger().Warn("cannot install the published certificate and value keys", "error", err)
 	}
 	return nil
+}
+
+// readHostUpdate prefers the reserved record, which the first publication after the upgrade to 0.8.0 creates.
+func (s *Store) readHostUpdate(ctx context.Context) (Record, error) {
+	key := hostupdate.FormatKey(s.coordinator.Identity())
+	reservedKey := envelope.ReserveHostKey(key)
+	id := s.keyring.GetRecordID(reservedKey)
+	// Servers refuse a client's write-back. An unfinished publication is signed too, and withdraws nothing.
+	result, err := s.coordinator.Read(ctx, id, register.ReadOptions{IsRegular: true})
+	if err != nil {
+		return Record{}, err
+	}
+	if result.Version.ETag().IsZero() {
+		return s.Read(ctx, key)
+	}
+	return s.openRecord(ctx, id, reservedKey, result, nil)
+}
+
+// ResolveHostKey returns the key under which the administrator publishes the document of a host key.
+func (s *Store) ResolveHostKey(key string) string {
+	if s.coordinator.Map().RequiresRelease8() {
+		return envelope.ReserveHostKey(key)
+	}
+	return key
 }
 
 // sealVersion is Keyring.SealVersion under the map's value key, which it fetches if necessary.
@@ -85,7 +109,7 @@ func (s *Store) openVersion(
 
 // mayBePublished reports whether err, from the encryption or decryption of record id, names a key that this host's update may have.
 func (s *Store) mayBePublished(id wire.RecordID, err error) bool {
-	return errors.Is(err, envelope.ErrUnknownKey) && id != s.keyring.GetRecordID(hostupdate.FormatKey(s.coordinator.Identity()))
+	return errors.Is(err, envelope.ErrUnknownKey) && !id.IsReserved() && id != s.keyring.GetRecordID(hostupdate.FormatKey(s.coordinator.Identity()))
 }
 
 // FetchValueKeys installs this host's update for an operation that lacks a key. Concurrent operations share one read.

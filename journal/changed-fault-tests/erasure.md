@@ -12,3 +12,6 @@ A new erasure is final, so no test can write its key again. `bulktest.UseUnsigne
 | `TestModifiedClientReadsNoErasedValueFromAnOutdatedArchive`, `TestArchivesDestroyAChosenUndoLogOfAnErasedPatient` | They are no longer expected to fail. | Fixed |
 | `TestImportThatPausesDuringAnErasureWritesNoErasedList` | The paused import may also stop with `ErrErased`. | The servers now refuse its write. Its repetition must still succeed. |
 | The tests of `revert_persons_test.go` | Their writes of another person declare a correction. | The client refuses those otherwise. |
+| `TestMissingImportedListIsNoEmptyResult`, `TestListThatHasLostItsImportedEntriesIsNoAnswer` | A `Patient` after a deletion is a declared correction, and one in an erased chart is refused. | The guard, and final erasures |
+| `TestChangeResumedAfterItsClosingEpochNeedsAChoiceForTheRemovedSite` | It is no longer expected to fail. Its closing map names the site. | Fixed |
+| `TestClientCannotOverwriteTheFleetUpdateOfAnotherHost`, `TestCallsThatKeepAValueExcludeUnfinishedWrites` | The first is no longer expected to fail. In both, the administrator prepares the ballot of the host's record. | A client may no longer prepare it. |

@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/records/hostupdate"
 	"pickett.example/maskstore/internal/testutil/clustertest"
 	"pickett.example/maskstore/internal/testutil/knownbug"
@@ -25,28 +26,26 @@ func startModifiedClient(t *testing.T) (cluster *devcluster.Cluster, thief proto
 	return cluster, openProtocolClient(t, thiefConfigPath), thiefConfigPath
 }
 
-// What remains of 0.6 listed-14.
+// 0.6 listed-14
 func TestClientCannotOverwriteTheFleetUpdateOfAnotherHost(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "listed-14", "another host's update was overwritten", func(t *testing.T) {
-		cluster, thief, _ := startModifiedClient(t)
-		commandLine{t, cluster.AdminConfigPath()}.requireExit(0, "fleet", "publish")
-		owner := openProtocolClient(t, cluster.ClientConfigPath())
-		key := hostupdate.FormatKey(owner.coordinator.Identity())
-		record, prepared := thief.keyring.GetRecordID(key), thief.prepareBallot(key)
-		if prepared.Base.Version.IsZero() {
-			t.Fatalf("fleet publish has not written %s", key)
-		}
-		value := []byte("no update")
-		version := wire.Version{RecordBallot: prepared.Ballot, Counter: prepared.Base.Version.Counter + 1, Digest: sha256.Sum256(value)}
-		_, _ = thief.coordinator.Store(t.Context(), record, register.StoreOptions{Version: version, Value: value}) // A refusal is correct.
-		current, err := owner.coordinator.Read(t.Context(), record, register.ReadOptions{})
-		requireNoError(t, err)
-		if current.Version.Digest != prepared.Base.Version.Digest {
-			t.Errorf("another host's update was overwritten: its version is %v, expected %v", current.Version, prepared.Base.Version)
-		}
-	})
+	cluster, thief, _ := startModifiedClient(t)
+	commandLine{t, cluster.AdminConfigPath()}.requireExit(0, "fleet", "publish")
+	admin := openProtocolClient(t, cluster.AdminConfigPath())
+	key := envelope.ReserveHostKey(hostupdate.FormatKey(openProtocolClient(t, cluster.ClientConfigPath()).coordinator.Identity()))
+	record, prepared := thief.keyring.GetRecordID(key), admin.prepareBallot(key)
+	if prepared.Base.Version.IsZero() {
+		t.Fatalf("fleet publish has not written %s", key)
+	}
+	value := []byte("no update")
+	version := wire.Version{RecordBallot: prepared.Ballot, Counter: prepared.Base.Version.Counter + 1, Digest: sha256.Sum256(value)}
+	_, storeErr := thief.coordinator.Store(t.Context(), record, register.StoreOptions{Version: version, Value: value})
+	current, err := admin.coordinator.Read(t.Context(), record, register.ReadOptions{})
+	requireNoError(t, err)
+	if storeErr == nil || current.Version.Digest != prepared.Base.Version.Digest {
+		t.Errorf("Store returned %v and the version is %v, expected a refusal and %v", storeErr, current.Version, prepared.Base.Version)
+	}
 }
 
 // What remains of 0.6 listed-14.

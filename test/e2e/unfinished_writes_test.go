@@ -74,7 +74,8 @@ func TestCallsThatKeepAValueExcludeUnfinishedWrites(t *testing.T) {
 	})
 
 	admin.requireExit(0, "fleet", "publish")
-	writer.requireFence("fleet publish", hostupdate.FormatKey(writer.coordinator.Identity()), func() {
+	publisher := openProtocolClient(t, f.cluster.AdminConfigPath())
+	publisher.requireFence("fleet publish", envelope.ReserveHostKey(hostupdate.FormatKey(writer.coordinator.Identity())), func() {
 		admin.requireExit(0, "fleet", "publish")
 	})
 

@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/records/hostupdate"
@@ -148,20 +149,24 @@ func updateRecord(
 	ctx context.Context, store *records.Store, key string, getSuccessor func(document []byte) ([]byte, error),
 ) (hasWritten bool, err error) {
 	for {
+		storedKey := store.ResolveHostKey(key)
 		// An interrupted write could otherwise still replace the document that this call accepts.
-		if _, err := store.FenceRecord(ctx, key); err != nil {
+		if _, err := store.FenceRecord(ctx, storedKey); err != nil {
 			return false, fmt.Errorf("write %s: %w", key, err)
 		}
-		current, err := readDocument(ctx, store, key)
+		current, version, err := readDocument(ctx, store, key)
 		if err != nil {
 			return false, err
 		}
-		document, err := getSuccessor(current.Value)
+		document, err := getSuccessor(current)
+		if document == nil && version.IsZero() { // The document moves to its reserved record.
+			document = current
+		}
 		if err == nil && document == nil {
 			return false, nil
 		}
 		if err == nil {
-			_, err = store.Replace(ctx, current.Version, envelope.Plaintext{Key: key, Value: document})
+			_, err = store.Replace(ctx, version, envelope.Plaintext{Key: storedKey, Value: document})
 		}
 		if err == nil {
 			return true, nil
@@ -171,19 +176,29 @@ func updateRecord(
 	}
 }
 
-// readDocument returns no Value if that does not decrypt, because a breached client may have stored anything.
-func readDocument(ctx context.Context, store *records.Store, key string) (records.Record, error) {
-	record, err := store.Read(ctx, key)
-	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
-		return record, fmt.Errorf("read %s: %w", key, err)
+// readDocument returns the document of key, and the version of the record at store.ResolveHostKey(key). While that is
+// absent, the document is that of a publication before the upgrade to 0.8.0. It is nil if it does not decrypt,
+// because a breached client may have stored anything there.
+func readDocument(ctx context.Context, store *records.Store, key string) ([]byte, wire.Version, error) {
+	storedKey := store.ResolveHostKey(key)
+	record, err := store.Read(ctx, storedKey)
+	version := record.Version
+	if err == nil && version.IsZero() && storedKey != key {
+		record, err = store.Read(ctx, key)
 	}
-	return record, nil
+	if err != nil && !errors.Is(err, records.ErrUndecryptable) {
+		return nil, version, fmt.Errorf("read %s: %w", key, err)
+	}
+	return record.Value, version, nil
 }
 
 // CheckActivation returns an error if Publish may have run in the cluster, but has not delivered keyID to every host.
 // It reads each host's record, because the administrator may have issued certificates since the publication.
 func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.KeyID, admin config.Client) error {
-	marker, err := store.Read(ctx, markerKey)
+	marker, err := store.Read(ctx, store.ResolveHostKey(markerKey))
+	if err == nil && marker.Version.IsZero() {
+		marker, err = store.Read(ctx, markerKey)
+	}
 	if err != nil {
 		return fmt.Errorf("cannot tell whether value key %s is published: %w", keyID, err)
 	}
@@ -208,8 +223,8 @@ func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.K
 	}
 	return visitConcurrently(ctx, recipients, func(ctx context.Context, certificate issued.Certificate) error {
 		key := hostupdate.FormatKey(certificate.Identity)
-		record, err := readDocument(ctx, store, key)
-		published, _ := parsePublished(record.Value, authority.PublicKey())
+		document, _, err := readDocument(ctx, store, key)
+		published, _ := parsePublished(document, authority.PublicKey())
 		if err == nil && (!slices.Contains(published.keyIDs, keyID) || hostupdate.FormatKey(published.certificate.Identity) != key) {
 			return fmt.Errorf("value key %s is not published to every host: %s lacks it", keyID, certificate.ID)
 		}

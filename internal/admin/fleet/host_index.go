@@ -95,11 +95,11 @@ func addPublishedHosts(
 func visitDocuments(ctx context.Context, store *records.Store, keys []string, visit func(document []byte)) error {
 	var mutex sync.Mutex
 	return visitConcurrently(ctx, keys, func(ctx context.Context, key string) error {
-		record, err := readDocument(ctx, store, key)
+		document, _, err := readDocument(ctx, store, key)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			visit(record.Value)
+			visit(document)
 		}
 		return err
 	})

@@ -87,7 +87,11 @@ var permittedSenders = [256]senders{
 
 // IsAuthorized reports whether principal may send request.
 func IsAuthorized(principal Principal, request *wire.Request) bool {
-	return permittedSenders[request.Kind]&classifyPrincipal(principal) != 0
+	permitted := permittedSenders[request.Kind]
+	if request.Record.IsReserved() && request.Kind != wire.KindRead && request.Kind != wire.KindFetch {
+		permitted &= operators
+	}
+	return permitted&classifyPrincipal(principal) != 0
 }
 
 func classifyPrincipal(principal Principal) senders {

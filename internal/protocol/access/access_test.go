@@ -47,3 +47,18 @@ func TestDatagramsCarryOnlyRecordRequestsAndExchanges(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsOnlyReadAReservedRecord(t *testing.T) {
+	for _, kind := range listRequestKinds() {
+		request := &wire.Request{Kind: kind, Record: wire.RecordID{1}.Reserve()}
+		expected := kind == wire.KindRead || kind == wire.KindFetch
+		for _, usesDatagrams := range []bool{false, true} {
+			if actual := IsAuthorized(Principal{Role: pki.RoleClient, UsesDatagrams: usesDatagrams}, request); actual != expected {
+				t.Errorf("IsAuthorized is %t for a client's %v, expected %t", actual, kind, expected)
+			}
+		}
+		if kind.IsRecordRequest() && !IsAuthorized(Principal{Role: pki.RoleAdmin}, request) {
+			t.Errorf("the administrator may not send %v", kind)
+		}
+	}
+}

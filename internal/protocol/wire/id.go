@@ -10,6 +10,18 @@ import (
 // RecordID is the truncated HMAC of a record's key. Servers never see the key.
 type RecordID [16]byte
 
+// reservedMarker is in bytes 4 to 11 of a reserved ID. The first 4 bytes select its partition.
+const reservedMarker = "reserved"
+
+// Reserve returns the variant of r that clients may only read.
+func (r RecordID) Reserve() RecordID {
+	copy(r[4:], reservedMarker)
+	return r
+}
+
+// IsReserved reports whether r is a result of Reserve.
+func (r RecordID) IsReserved() bool { return string(r[4:12]) == reservedMarker }
+
 // Compare orders record IDs bytewise, which also orders them by partition.
 func (r RecordID) Compare(other RecordID) int {
 	a, b := binary.BigEndian.Uint64(r[:]), binary.BigEndian.Uint64(other[:])

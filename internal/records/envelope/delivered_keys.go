@@ -16,6 +16,14 @@ import (
 // Such a record is sealed with the oldest value key, which every host has.
 const HostKeyPrefix = "maskstore/hosts/"
 
+// reservedKeyPrefix begins each key whose record ID is reserved. No host's ID begins with '_'.
+const reservedKeyPrefix = HostKeyPrefix + "_reserved/"
+
+// ReserveHostKey returns the variant of a host key that clients cannot write. Release 0.7.0 does not know it.
+func ReserveHostKey(key string) string {
+	return reservedKeyPrefix + strings.TrimPrefix(key, HostKeyPrefix)
+}
+
 // IsHostKey reports whether key begins with HostKeyPrefix.
 func IsHostKey(key string) bool { return strings.HasPrefix(key, HostKeyPrefix) }
 

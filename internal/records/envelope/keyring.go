@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,9 @@ func (k *Keyring) GetRecordID(key string) wire.RecordID {
 	scratch.mac.Write(append(scratch.buffer[:0], key...))
 	record := wire.RecordID(scratch.mac.Sum(scratch.buffer[:0]))
 	k.scratchPool.Put(scratch)
+	if strings.HasPrefix(key, reservedKeyPrefix) {
+		return record.Reserve()
+	}
 	return record
 }
 
