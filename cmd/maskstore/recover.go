@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
+	"pickett.example/maskstore/internal/admin/survivors"
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/cluster/distribution"
@@ -54,7 +55,11 @@ func runRecover(a *administration, options recovery.RecoverOptions, isJSON bool)
 			return err
 		}
 		defer unlock()
-		options.Publish = publish
+		ballots, err := survivors.Load(a.configuration.StateDirectory)
+		if err != nil {
+			return err
+		}
+		options.Publish, options.SaveBallot = publish, ballots.Save
 	}
 	printLine := func(report any, text string) (err error) {
 		if isJSON {

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/recovery"
+	"pickett.example/maskstore/internal/admin/survivors"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -67,7 +68,11 @@ func runSettle(a *administration, arguments, keys []string, choice recovery.Choi
 		return err
 	}
 	defer unlock()
-	choice.Writer = a.Credentials.Identity().ID
+	ballots, err := survivors.Load(a.configuration.StateDirectory)
+	if err != nil {
+		return err
+	}
+	choice.Writer, choice.SaveBallot = a.Credentials.Identity().ID, ballots.Save
 	settlements, err := recovery.Settle(a, publish, keyring, records, keys, choice)
 	if !showValues {
 		for _, settlement := range settlements {

@@ -66,6 +66,8 @@ type RecoverOptions struct {
 	// ReportRecord receives each record that is not proven current. Its error fails the record's
 	// partition, so that no record that may be stale enters service unreported.
 	ReportRecord func(RecoveredRecord) error
+	// SaveBallot, if set, precedes the adoption of a version that may be stale. Its error leaves the record undecided.
+	SaveBallot func(wire.RecordID, wire.Version) error
 	// PageSize is the number of records in one List reply. Zero selects the default.
 	PageSize int
 }

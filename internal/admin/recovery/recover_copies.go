@@ -113,6 +113,11 @@ func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, select
 		rule := p.getSourceRule().ExcludesHigherVersions
 		if outcome.verdict == VerdictMayBeStale {
 			rule = p.listsNoNewerVersion
+			if save := p.recovery.options.SaveBallot; save != nil {
+				if err := save(outcome.record, selected.Version); err != nil {
+					return 0, err
+				}
+			}
 		}
 		if selected, err = p.chooseInNewBallot(outcome.record, selected, rule); err != nil {
 			return 0, err

@@ -36,6 +36,19 @@ type Choice struct {
 	Writer       string // the administrator's ID
 	// DiscardsUnreadable permits a choice despite repair.Dispute.UnreadableIDs.
 	DiscardsUnreadable bool
+	// SaveBallot, if set, receives the unstable candidates before a choice is stored in a suspended partition.
+	SaveBallot func(wire.RecordID, wire.Version) error
+}
+
+func (c Choice) saveBallots(dispute Dispute) error {
+	for _, candidate := range dispute.Candidates {
+		if c.SaveBallot != nil && !candidate.isStable {
+			if err := c.SaveBallot(dispute.Record, candidate.Version); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // resolveFor returns the choice that applies to dispute.
@@ -142,7 +155,13 @@ func Settle(
 				return nil, err
 			}
 			clusterMap := env.Store().Map()
-			plaintext := chosen.newPlaintext(version, choice.Writer, clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record)))
+			isSuspended := clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record))
+			if isSuspended {
+				if err := choice.saveBallots(dispute); err != nil {
+					return nil, err
+				}
+			}
+			plaintext := chosen.newPlaintext(version, choice.Writer, isSuspended)
 			_, stored, err := keyring.SealVersion(clusterMap.ValueKeyID, dispute.Record, version, plaintext)
 			return stored, err
 		},

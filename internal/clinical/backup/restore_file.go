@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"pickett.example/maskstore/internal/admin/survivors"
 	"pickett.example/maskstore/internal/clinical/backup/archive"
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/erasure"
@@ -119,6 +120,9 @@ func (s *suspension) restoreRecords(ctx context.Context) error {
 	defer c.Close()
 	c.ErasureLogPath = erasure.GetLogPath(s.Configuration)
 	c.SourceLogPath = s.sourceLogPath
+	if c.Survivors, err = survivors.Load(s.Configuration.StateDirectory); err != nil {
+		return err
+	}
 	c.CheckAgents = func() error { return erasure.CheckAgentsAreListed(s.Configuration) }
 	counts, err := c.Restore(ctx, s.source, s.Options)
 	if isFinished(err) {

@@ -89,9 +89,9 @@ func (r *recordRestorer) isSuspendedSinceBackup(key string) bool {
 	return isSuspended && hasComparableVersions(r.header, clusterMap)
 }
 
-// mayBeFailedWrite reports whether a survivor above the backup's value is a blind write that may precede that value.
-// Only ballots could tell, and neither value has one. A write that a later one has excluded has too few holders for
-// a recovery, so settle has chosen it, unless liars have added their votes. Its time therefore only adds suspects.
+// mayBeFailedWrite reports whether a survivor above the backup's value may be a write that this value has excluded.
+// No b+1 servers have committed such a write, so recover or settle has saved its ballot, which is below the backup's.
+// The other conditions only add suspects: another directory may have run those commands, and a liar may state any ballot.
 func (r *recordRestorer) mayBeFailedWrite(current records.Record, record bulk.Record) bool {
 	source := provenance.GetSourceVersion(current.Plaintext, current.Version)
 	isMarkedCopy := provenance.Decode(current.Plaintext).IsIncomplete(provenance.RestoreOwner)
@@ -100,7 +100,11 @@ func (r *recordRestorer) mayBeFailedWrite(current records.Record, record bulk.Re
 	mayBeEdit := record.Slot.Sequence > 0 || r.header.Epoch == 0
 	isUnorderedChoice := isChoice && (mayBeEdit || source.Counter <= record.Slot.Counter)
 	isSuspect := source.Sequence == 0 && (isUnorderedChoice || source.UnixNano < r.header.StartedAt.UnixNano())
-	return isSuspect && record.Slot.Less(bulk.GetSlot(source)) && r.isSuspendedSinceBackup(record.Key)
+	if !record.Slot.Less(bulk.GetSlot(source)) || !r.isSuspendedSinceBackup(record.Key) {
+		return false
+	}
+	ballot, wasUnstable := r.Survivors.Find(r.Keyring.GetRecordID(record.Key), source)
+	return isSuspect || wasUnstable && (record.Ballot.IsZero() || ballot.Less(record.Ballot))
 }
 
 // CheckRecovery returns an error unless a finished restore of all of b, which began under

@@ -14,6 +14,8 @@ type Record struct {
 	// Slot is the record's version in the source cluster, with its Origin and without its Digest.
 	// Before format version 3 it has only Counter and UnixNano.
 	Slot wire.Version
+	// Ballot is that of the version. It is zero before format version 5.
+	Ballot wire.RecordBallot
 	// IsOmitted means that the export could not read the record. Key is then its ID.
 	IsOmitted bool
 	// IsKeyless marks a tombstone that settle wrote without knowing the key. Key is then its ID.
@@ -24,7 +26,7 @@ type Record struct {
 
 // NewRecord returns record as a backup stores it.
 func NewRecord(record records.Record) Record {
-	return Record{Plaintext: GetPlaintext(record), Slot: GetSlot(record.Version), Requests: record.Requests}
+	return Record{Plaintext: GetPlaintext(record), Slot: GetSlot(record.Version), Ballot: record.Ballot, Requests: record.Requests}
 }
 
 // GetSlot returns version in the form of Record.Slot.

@@ -34,7 +34,7 @@ func generateRecords(valueBytes int) []bulk.Record {
 	return []bulk.Record{
 		{Plaintext: envelope.Plaintext{Key: "Patient/1/AllergyIntolerance", Writer: "clinic", Value: value, Provenance: []byte("marks")}, Slot: wire.Version{Counter: 7, UnixNano: 11, Origin: 3, Sequence: 4}},
 		{Plaintext: envelope.Plaintext{Key: strings.Repeat("é", wire.MaxKeyBytes/2), Value: []byte{}, Provenance: []byte{}}, Slot: wire.Version{UnixNano: 1 << 62}},
-		{Plaintext: envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}, Provenance: []byte{1}}, Slot: wire.Version{Counter: 2, UnixNano: 13}},
+		{Plaintext: envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}, Provenance: []byte{1}}, Slot: wire.Version{Counter: 2, UnixNano: 13}, Ballot: wire.RecordBallot{Term: 1, Round: 2, Nonce: 3}},
 		{Plaintext: envelope.Plaintext{Key: "0a1b", Value: []byte{}, Provenance: []byte{}}, Slot: wire.Version{}, IsOmitted: true},
 	}
 }
@@ -126,8 +126,8 @@ func TestUnreadableHeaderNamesTheCause(t *testing.T) {
 	if _, _, err := decodeBackup(content, newKeyring(t)); !errors.Is(err, ErrWrongSecrets) {
 		t.Errorf("with other secrets, error = %v, expected ErrWrongSecrets", err)
 	}
-	laterFormat := bytes.Replace(content, []byte(stanzaType+" 4"), []byte(stanzaType+" 5"), 1)
+	laterFormat := bytes.Replace(content, []byte(stanzaType+" 5"), []byte(stanzaType+" 6"), 1)
 	if _, _, err := decodeBackup(laterFormat, keyring); err == nil || !strings.Contains(err.Error(), "format version") {
-		t.Errorf("with format version 5, error = %v, expected it to name the format version", err)
+		t.Errorf("with format version 6, error = %v, expected it to name the format version", err)
 	}
 }

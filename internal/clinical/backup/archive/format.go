@@ -8,12 +8,12 @@
 // with the file key, sealed in a record envelope, as the body. The plaintext is a zstd stream:
 //
 //	start time int64 | cluster ID length uint16 | cluster ID | epoch uint64
-//	entryHeader | entryExtension | key | writer | provenance | value | requests   once per entry, in any order
-//	entryHeader                                                                   with kindEnd and the entry count in Counter
+//	entryHeader | entryExtension | key | writer | provenance | value | requests | ballot   once per entry, in any order
+//	entryHeader                                                                            with kindEnd and the entry count in Counter
 //
 // The requests are a uint32 count and that many storedRequest. Integers are big-endian.
-// Version 3 has no requests. Version 2 also has no epoch and no kind after kindOmitted, and of entryExtension only
-// ProvenanceBytes. Version 1 lacks that too, and kindOmitted.
+// Version 4 has no ballot, and version 3 no requests either. Version 2 also has no epoch and no kind after
+// kindOmitted, and of entryExtension only ProvenanceBytes. Version 1 lacks that too, and kindOmitted.
 package archive
 
 import (
@@ -32,7 +32,7 @@ import (
 const (
 	stanzaType = "maskstore-backup"
 	// FormatVersion is the version that Writer writes.
-	FormatVersion = 4
+	FormatVersion = 5
 	// fileKeyName is the record key under which the file key is sealed. It is not valid
 	// UTF-8, so no stored record can serve as a stanza with a known file key.
 	fileKeyName = "\xffbackup file key"

@@ -112,6 +112,10 @@ func (r *Reader) readEntry(header entryHeader) (bulk.Record, error) {
 		return bulk.Record{}, r.newDamageError(err)
 	}
 	requests, err := r.readRequests()
+	var ballot wire.RecordBallot
+	if err == nil && r.FormatVersion >= 5 {
+		err = binary.Read(r.plaintext, binary.BigEndian, &ballot)
+	}
 	if err != nil {
 		return bulk.Record{}, r.newDamageError(err)
 	}
@@ -125,6 +129,7 @@ func (r *Reader) readEntry(header entryHeader) (bulk.Record, error) {
 			Provenance: fields[writerEnd:provenanceEnd],
 		},
 		Slot:      wire.Version{Counter: header.Counter, UnixNano: header.UnixNano, Origin: extension.Origin, Sequence: extension.Sequence},
+		Ballot:    ballot,
 		IsOmitted: header.Kind == kindOmitted,
 		IsKeyless: header.Kind == kindKeylessTombstone,
 		Requests:  requests,

@@ -60,7 +60,10 @@ func (w *Writer) writeEntry(kind entryKind, record bulk.Record) error {
 		requests = binary.BigEndian.AppendUint64(requests, request.ID)
 		requests = binary.BigEndian.AppendUint32(requests, request.UnixSeconds)
 	}
-	return w.writeFields(extension, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value, requests)
+	if err := w.writeFields(extension, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value, requests); err != nil {
+		return err
+	}
+	return w.writeFields(record.Ballot)
 }
 
 // ReassignmentMarker is among the idle sources if a chart may have changed its person during the export.
