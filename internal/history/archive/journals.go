@@ -79,6 +79,9 @@ type pageOrigin struct {
 	now        time.Time
 	// agreesWithHost is the result of serverClock.agreesWithHost.
 	agreesWithHost bool
+	// hasAges means that clockError, by which the server's clock is ahead of the archive's time, applies to every entry.
+	hasAges    bool
+	clockError time.Duration
 }
 
 func (o *pageOrigin) isMemberFor(record wire.RecordID) bool {
@@ -103,6 +106,7 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 		return
 	}
 	origin.now = now
+	origin.measureClockError(page, requestedAt.Time)
 	origin.notBefore = source.getLastCheckpoint().moment
 	hasBeenRead := source.hasBeenRead()
 	a.mutex.Unlock()

@@ -3,6 +3,8 @@ package archive
 import (
 	"slices"
 	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // This file keeps the time of a version comparable with the archive's gaps. The five members that date a version may
@@ -11,13 +13,27 @@ import (
 // maxObservedPeriod is the longest period between two requests for a journal that dates the entries from it.
 const maxObservedPeriod = time.Minute
 
+// measureClockError uses that the server has read its clock between requestedAt and o.now.
+// A page has no clock before the upgrade to 0.8.0 is finished.
+func (o *pageOrigin) measureClockError(page *wire.JournalPage, requestedAt time.Time) {
+	o.hasAges = page.UnixNano != 0
+	switch serverTime := time.Unix(0, int64(page.UnixNano)); {
+	case !o.hasAges:
+	case serverTime.After(o.now.Add(clockTolerance)):
+		o.clockError = serverTime.Sub(o.now)
+	case serverTime.Before(requestedAt.Add(-clockTolerance)):
+		o.clockError = serverTime.Sub(requestedAt)
+	}
+}
+
 // boundReportTime moves the time of r into the period in which its journal has got that entry, if it lies outside.
 // Only the host's clock and a group's median together overrule a server.
 func (a *Archive) boundReportTime(r *report, origin *pageOrigin) {
 	now, agreesWithHost := origin.now, origin.agreesWithHost
 	// The clocks may have been set back since a checkpoint of an earlier process.
 	hasLowerBound := r.notBefore.Time.After(a.startedAt)
-	r.isUnobserved = !agreesWithHost || !hasLowerBound || now.Sub(r.notBefore.Time) > maxObservedPeriod
+	r.UnixNano -= uint64(origin.clockError)
+	r.isUnobserved = !origin.hasAges && (!agreesWithHost || !hasLowerBound || now.Sub(r.notBefore.Time) > maxObservedPeriod)
 	switch {
 	case !agreesWithHost:
 	case r.UnixNano > uint64(now.Add(clockTolerance).UnixNano()):

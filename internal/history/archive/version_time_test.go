@@ -7,25 +7,36 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
-// steppedGroup is a testGroup whose first memberCount members had wrong clocks when they wrote their journals.
+// steppedGroup is a testGroup whose first memberCount members have wrong clocks in their journals.
 // Every measurement finds those clocks right.
 type steppedGroup struct {
 	*testGroup
 	memberCount int
 	step        time.Duration
+	hasAges     bool // Otherwise the pages have no clock, as before the upgrade to 0.8.0.
+	liarCount   int  // of the first members, which also misstate the ages
 }
 
 func (g steppedGroup) Call(ctx context.Context, server cluster.Server, request *wire.Request) (*wire.Reply, error) {
 	reply, err := g.testGroup.Call(ctx, server, request)
-	if index, _ := g.clusterMap.FindServer(server.ID); err == nil && reply.Journal != nil && index < g.memberCount {
+	if err != nil || reply.Journal == nil {
+		return reply, err
+	}
+	index, _ := g.clusterMap.FindServer(server.ID)
+	if index < g.memberCount {
 		for entryIndex := range reply.Journal.Entries {
 			reply.Journal.Entries[entryIndex].UnixNano += uint64(g.step)
 		}
+		if index >= g.liarCount {
+			reply.Journal.UnixNano += uint64(g.step)
+		}
 	}
-	return reply, err
+	if !g.hasAges {
+		reply.Journal.UnixNano = 0
+	}
+	return reply, nil
 }
 
 func (a testArchive) checkTimeOfWrite(writtenAt time.Time) {
@@ -61,20 +72,24 @@ func TestWrongServerClocksDoNotMisdateAVersionBesideARunningArchive(t *testing.T
 	}
 }
 
-func checkWriteDuringAStop(t *testing.T, slowMemberCount int) {
-	g := steppedGroup{newTestGroup(t), slowMemberCount, -time.Hour}
-	a := g.openArchive()
-	writtenAt := time.Now()
-	g.writeValue(testRecord, 1)
-	a = a.restartAfterKill()
-	a.network = g
-	a.readJournals(allMembers)
-	a.checkTimeOfWrite(writtenAt)
-}
-
-func TestSlowServerClocksDoNotMisdateAVersionWhileTheArchiveIsStopped(t *testing.T) {
-	t.Run("three", func(t *testing.T) { checkWriteDuringAStop(t, 3) })
-	t.Run("four", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "unobserved-clocks", "the version has the time", func(t *testing.T) { checkWriteDuringAStop(t, 4) })
-	})
+// unobserved-clocks
+func TestWrongServerClocksDoNotMisdateAVersionWhileTheArchiveIsStopped(t *testing.T) {
+	for name, stepped := range map[string]steppedGroup{
+		"three slow without ages": {memberCount: 3, step: -time.Hour},
+		"four slow":               {memberCount: 4, step: -time.Hour, hasAges: true},
+		"all slow":                {memberCount: 10, step: -time.Hour, hasAges: true},
+		"all fast":                {memberCount: 10, step: time.Hour, hasAges: true},
+		"two liars beside slow":   {memberCount: 10, step: -time.Hour, hasAges: true, liarCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stepped.testGroup = newTestGroup(t)
+			a := stepped.openArchive()
+			writtenAt := time.Now()
+			stepped.writeValue(testRecord, 1)
+			a = a.restartAfterKill()
+			a.network = stepped
+			a.readJournals(allMembers)
+			a.checkTimeOfWrite(writtenAt)
+		})
+	}
 }

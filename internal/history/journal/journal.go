@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/access"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 const (
@@ -57,7 +58,7 @@ type entry struct {
 
 type timedVersion struct {
 	wire.Version
-	unixNano uint64
+	uptime time.Duration
 }
 
 // RecordRequest returns the Responder through which the server must answer request. That appends the
@@ -146,7 +147,7 @@ func (j *Journal) appendEntry(event wire.JournalEvent, clientID string, record *
 	}
 	last.clientIDs = append(last.clientIDs, clientID...)
 	if version != nil {
-		last.versions = append(last.versions, timedVersion{*version, uint64(time.Now().UnixNano())})
+		last.versions = append(last.versions, timedVersion{*version, clock.GetUptime()})
 	}
 	last.entries = append(last.entries, entry{*record, uint32(len(last.clientIDs)), uint16(len(last.versions)), event})
 	j.end.Offset++
@@ -178,12 +179,14 @@ func (j *Journal) readRanges(cursor wire.JournalCursor, ranges wire.RecordRanges
 		}
 	}
 	page := &wire.JournalPage{Start: cursor, Entries: make([]wire.JournalEntry, 0, selectedCount)}
+	page.UnixNano = uint64(time.Now().UnixNano())
+	bootUnixNano := page.UnixNano - uint64(clock.GetUptime())
 	page.SkippedCount = uint32(int(endOffset-cursor.Offset) - selectedCount)
 	page.HasMore = endOffset < j.end.Offset
 	for offset := cursor.Offset; offset < endOffset; {
 		firstIndex := offset % chunkEntryCount
 		count := min(endOffset-offset, chunkEntryCount-firstIndex)
-		page.Entries = j.getChunk(offset).appendEntries(page.Entries, int(firstIndex), int(count), ranges)
+		page.Entries = j.getChunk(offset).appendEntries(page.Entries, int(firstIndex), int(count), ranges, bootUnixNano)
 		offset += count
 	}
 	return page
@@ -191,7 +194,7 @@ func (j *Journal) readRanges(cursor wire.JournalCursor, ranges wire.RecordRanges
 
 // appendEntries appends those of the count entries from firstIndex on whose records are in ranges.
 // output must have the capacity for them.
-func (c *chunk) appendEntries(output []wire.JournalEntry, firstIndex, count int, ranges wire.RecordRanges) []wire.JournalEntry {
+func (c *chunk) appendEntries(output []wire.JournalEntry, firstIndex, count int, ranges wire.RecordRanges, bootUnixNano uint64) []wire.JournalEntry {
 	var previous entry
 	if firstIndex > 0 {
 		previous = c.entries[firstIndex-1]
@@ -207,7 +210,7 @@ func (c *chunk) appendEntries(output []wire.JournalEntry, firstIndex, count int,
 			copied.ClientID = clientIDs[previous.clientIDEnd-firstByte : next.clientIDEnd-firstByte]
 			if next.versionEnd > previous.versionEnd {
 				copied.Version = c.versions[previous.versionEnd].Version
-				copied.UnixNano = c.versions[previous.versionEnd].unixNano
+				copied.UnixNano = bootUnixNano + uint64(c.versions[previous.versionEnd].uptime)
 			}
 		}
 		previous = next

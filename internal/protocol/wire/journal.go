@@ -38,7 +38,7 @@ const (
 // JournalEntry records one request, without its value.
 type JournalEntry struct {
 	Event    JournalEvent
-	UnixNano uint64 // on the server's clock; 0 without a Version
+	UnixNano uint64 // the server's clock at the reply, less the entry's measured age; 0 without a Version
 	ClientID string // of the sender's certificate; empty for EventCopy and EventCommit
 	Record   RecordID
 	Version  Version
@@ -64,6 +64,7 @@ type JournalPage struct {
 
 	// Only the reply to a FollowJournal has the following fields.
 
+	UnixNano     uint64 // the server's clock, so that the difference from an entry's UnixNano is its age
 	SkippedCount uint32 // the entries of other ranges that the page spans
 	HasMore      bool
 	Archives     []ArchiveName // those that have recently followed the journal
@@ -94,6 +95,7 @@ func (c *codec) codeName(name *string) {
 
 func (c *codec) codeSelectedJournalPage(page *JournalPage) {
 	c.codeJournalPage(page)
+	c.codeUint64(&page.UnixNano)
 	c.codeUint32(&page.SkippedCount)
 	c.codeBool(&page.HasMore)
 	codeLength(c, &page.Archives, 4+4, MaxArchiveCount)
