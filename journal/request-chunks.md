@@ -18,7 +18,7 @@ A report of the form "I have held this for 15 minutes" stays true however late i
 | A ballot | One ballot can have several versions, between which its writer may be suspended. |
 | A serial in the table | **Chosen.** The member reads one varint of each Store. The epoch in its high bits keeps it rising through a recovery. |
 
-A member keeps one sample for each 14 s in which a record's table changed, for 15 minutes. Without a sample, it reports that its whole table is that old. So idle records take no memory.
+A member keeps one sample for each 15 s in which a record's table changed, for 15 minutes. Without a sample, it reports that its whole table is that old. So idle records take no memory.
 
 **Before the upgrade is finished,** writers keep the first format, whose times serve as serials, and pass the stamp on as release 0.6.0 did.
 A first plan dropped the stamp. A client of 0.7.0 would then have believed the differences between the times, and a step of the clocks would have expired requests.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 // fencedRequestsStore counts the requests that restore gives to the records that it skips.
@@ -34,6 +36,30 @@ func TestSkippedRecordGetsTheBackupsRequests(t *testing.T) {
 	c.Records = fencedRequestsStore{c.Records, &requestCount}
 	if c.restoreBackups(RestoreOptions{}, source); requestCount != 1 {
 		t.Errorf("the skipped record has got %d requests, expected 1", requestCount)
+	}
+}
+
+func TestBackupHasTheRequestsInChunks(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 0)
+	requestCount := 2*requesttable.DefaultCapacity.ChunkRequestCount + 20
+	writeRequest := func(key string, index int) error {
+		request := records.WriteRequest{Key: key, Change: records.Put{Value: fmt.Append(nil, index)}, RequestID: fmt.Sprint(index)}
+		_, err := source.Records.Write(t.Context(), request)
+		return err
+	}
+	for index := range requestCount {
+		requireNoError(t, writeRequest("note", index))
+	}
+	requireNoError(t, writeRequest("note", 0))
+	if current, err := source.Records.Read(t.Context(), "note"); err != nil || string(current.Value) == "0" {
+		t.Errorf("Read returned %q and %v after a repetition of the first write, expected the last one", current.Value, err)
+	}
+	source.NewCommandRunner().CheckCommand("export backup", 0, "")
+	backup, restoredCount := source.exportBackup(), 0
+	source.Records = fencedRequestsStore{source.Records, &restoredCount}
+	if source.restoreBackups(RestoreOptions{}, backup); restoredCount != requestCount {
+		t.Errorf("the skipped record has got %d requests, expected %d", restoredCount, requestCount)
 	}
 }
 

@@ -105,6 +105,7 @@ func (a *adversary) addBallotLies(c *call, selected strategy, reply *wire.Reply)
 		reply.Clocks.MonotonicMicro = uint64(c.server.index+1)<<48 - 2*uint64(a.sim.now.Microseconds())
 		reply.Clocks.UnixMicro = uint64(startOfRun.UnixMicro() + yearMicros*int64(1-a.sim.seed%2*2))
 		reply.HeldSerial = wire.WholeTableHeld - a.sim.seed/2%2
+		reply.AbsentSerial = reply.HeldSerial
 	}
 	if selected != inventState {
 		return

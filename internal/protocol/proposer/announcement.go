@@ -34,6 +34,8 @@ const (
 	// kindReplaceable lets another unconditional write record this one as replaced. It has no value,
 	// because a value that another writer stored later could erase the edits made meanwhile.
 	kindReplaceable announcementKind = 4
+	// absentSerialFlag is added to an encoded kind if absentSerial follows the header. Only records with chunks need it.
+	absentSerialFlag announcementKind = 0x80
 )
 
 // announcement lets the writer that has the turn decide a waiting request.
@@ -41,8 +43,9 @@ const (
 // those readings, and the patch. Numbers are big-endian.
 type announcement struct {
 	announcementHeader
-	patch    []byte
-	lifetime lifetime // of a patch
+	patch        []byte
+	lifetime     lifetime // of a patch
+	absentSerial uint64   // that of the call
 }
 
 type announcementHeader struct {
@@ -61,7 +64,12 @@ type announcementHeader struct {
 
 func (a *announcement) encode() (encoded []byte) {
 	readings := a.lifetime.startMicros
-	for _, field := range []any{a.announcementHeader, a.lifetime.minDuration, uint8(len(readings)), readings} {
+	header, optional := a.announcementHeader, []uint64{}
+	if a.absentSerial != 0 {
+		header.Kind |= absentSerialFlag
+		optional = append(optional, a.absentSerial)
+	}
+	for _, field := range []any{header, optional, a.lifetime.minDuration, uint8(len(readings)), readings} {
 		encoded, _ = binary.Append(encoded, binary.BigEndian, field) // It fails only for a type of variable size.
 	}
 	return append(encoded, a.patch...)
@@ -74,7 +82,11 @@ func decodeAnnouncement(encoded []byte) (a announcement, isValid bool) {
 		return err == nil
 	}
 	var readingCount uint8
-	if !decodeField(&a.announcementHeader) || !decodeField(&a.lifetime.minDuration) || !decodeField(&readingCount) {
+	if !decodeField(&a.announcementHeader) || (a.Kind&absentSerialFlag != 0 && !decodeField(&a.absentSerial)) {
+		return a, false
+	}
+	a.Kind &^= absentSerialFlag
+	if !decodeField(&a.lifetime.minDuration) || !decodeField(&readingCount) {
 		return a, false
 	}
 	a.lifetime.startMicros = make([]uint64, readingCount)
@@ -151,6 +163,7 @@ func (c *call) sealAnnouncement(baseID uint64) error {
 		Kind: c.request.selectAnnouncementKind(), ID: c.id, Anchor: *c.anchor, HasCopies: !c.request.isAnchored(),
 		Generation: c.generation, UnixNano: c.start.votedTime.UnixNano(), BaseID: baseID,
 	}}
+	own.absentSerial = c.absentSerial
 	if len(c.request.AliasIDs) > 0 {
 		own.AliasID = c.request.AliasIDs[0]
 	}

@@ -97,6 +97,8 @@ type call struct {
 
 	// anchor, unless nil, is at or below the position of every entry that the request may have.
 	anchor *wire.Position
+	// absentSerial is below the serial of every entry that any copy of the request may have, if it is not 0.
+	absentSerial uint64
 	// targetCounter, in a plain write, is above the counter of every version that was chosen before the call. It is 0
 	// until the first Query.
 	targetCounter uint64
@@ -148,6 +150,9 @@ func newCall(env Environment, request Request) *call {
 	}
 	c.nextPrepare = register.PrepareOptions{NeedsValue: request.needsBaseValue(), StoredBytes: request.StoredBytes, AsksClocks: true}
 	c.nextPrepare.IsBlind = request.IsUnconditional
+	if queries := c.listOwnQueries(); len(queries) <= wire.MaxAbsenceQueryCount && env.RequiresRelease8() {
+		c.nextPrepare.AbsenceQueries = queries
+	}
 	return c
 }
 

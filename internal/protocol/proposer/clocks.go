@@ -41,6 +41,7 @@ func (c *call) recordClocks(prepared *register.PrepareResult) {
 	readings, now := prepared.Clocks, c.env.Now()
 	c.votedTime = voteOnTime(readings, now)
 	c.held = heldVote{prepared.Base.Version, prepared.HeldSerial}
+	c.absentSerial = max(c.absentSerial, prepared.AbsentSerial)
 	if c.start.receivedAt.IsZero() {
 		c.start = callStart{readings, c.votedTime, now}
 	}

@@ -21,11 +21,12 @@ import (
 type modelFlaw string
 
 const (
-	flawNone              modelFlaw = ""
-	flawTrustsLiars       modelFlaw = "b reports expire a request"
-	flawWallClockUptime   modelFlaw = "the uptime follows the wall clock"
-	flawUptimeSpansAWipe  modelFlaw = "a wiped member keeps its uptime, and takes no sample"
-	flawTrustsLyingSearch modelFlaw = "b answers finish a search"
+	flawNone               modelFlaw = ""
+	flawTrustsLiars        modelFlaw = "b reports expire a request"
+	flawWallClockUptime    modelFlaw = "the uptime follows the wall clock"
+	flawUptimeSpansAWipe   modelFlaw = "a wiped member keeps its uptime, and takes no sample"
+	flawTrustsLyingSearch  modelFlaw = "b answers finish a search"
+	flawTrustsLyingAbsence modelFlaw = "b reports replace a search"
 )
 
 type modelMember struct {
@@ -33,6 +34,7 @@ type modelMember struct {
 	startedAt   time.Duration
 	clockOffset time.Duration
 	committed   wire.Version
+	table       []byte // of committed
 	held        requesttable.HeldSerials
 	chunks      map[wire.RecordID]register.ReadResult
 	index       *requesttable.ChunkIndex
@@ -51,6 +53,9 @@ func (m *modelMember) ReadChunk(id wire.RecordID, digest wire.ChunkDigest) []byt
 	}
 	return m.chunks[id].Value
 }
+
+// ReadTable implements requesttable.ChunkStore.
+func (m *modelMember) ReadTable(wire.RecordID, wire.TableDigest) []byte { return m.table }
 
 type modelGroup struct {
 	random     *rand.Rand
@@ -90,6 +95,14 @@ func newModelGroup(seed uint64, groupSize int) *modelGroup {
 
 func (g *modelGroup) drawFault() bool { return g.random.Float64() < g.faultRate }
 
+// getVouchCount returns b+1, or b if the group has flaw.
+func (g *modelGroup) getVouchCount(flaw modelFlaw) int {
+	if g.flaw == flaw {
+		return g.thresholds.Faults
+	}
+	return g.thresholds.Vouch
+}
+
 func (g *modelGroup) getUptime(m *modelMember) time.Duration {
 	if g.flaw == flawWallClockUptime {
 		return max(g.now+m.clockOffset-m.startedAt, 0)
@@ -100,9 +113,10 @@ func (g *modelGroup) getUptime(m *modelMember) time.Duration {
 func (g *modelGroup) commitOn(m *modelMember) {
 	if m.committed.TableDigest != g.chosen.Version.TableDigest {
 		serial := requesttable.ReadSerial(g.chosen.Table)
-		m.held.RecordCommit(wire.RecordID{}, serial, g.getUptime(m), requesttable.Retention)
+		m.held.RecordCommit(wire.RecordID{}, serial, g.getUptime(m))
 	}
 	m.committed = g.chosen.Version
+	m.table = g.chosen.Table
 }
 
 // restartMember loses the member's memory, and then catches it up.
@@ -112,6 +126,7 @@ func (g *modelGroup) restartMember(m *modelMember, losesDisk bool) {
 	m.chunks = maps.Clone(g.chunks)
 	if losesDisk && g.flaw == flawUptimeSpansAWipe {
 		m.committed = g.chosen.Version
+		m.table = g.chosen.Table
 		return
 	}
 	m.startedAt = g.now
@@ -169,6 +184,7 @@ func (w *modelWriter) Prepare(_ wire.RecordID, options register.PrepareOptions) 
 	result := register.PrepareResult{IsPromised: true, MaxStoredBytes: math.MaxInt, VouchCount: w.thresholds.Vouch}
 	result.Clocks = make([]wire.Clocks, len(w.members))
 	var reports []requesttable.HeldReport
+	var absentSerials []uint64
 	answering := w.drawQuorum()
 	promisedIndex, suspendedIndex := w.random.IntN(len(answering)), w.random.IntN(len(answering))
 	for index, member := range answering {
@@ -181,17 +197,18 @@ func (w *modelWriter) Prepare(_ wire.RecordID, options register.PrepareOptions) 
 		m := w.members[member]
 		result.Clocks[member].UnixMicro = uint64(modelStartTime.Add(w.now + m.clockOffset).UnixMicro())
 		if !m.isLiar && m.committed.HasTable() {
-			serial := m.held.GetHeldSerial(wire.RecordID{}, w.getUptime(m), requesttable.Retention)
+			serial := m.held.GetHeldSerial(wire.RecordID{}, w.getUptime(m))
 			reports = append(reports, requesttable.HeldReport{Serial: serial, Committed: m.committed.TableDigest})
+			absentSerials = append(absentSerials, m.index.ProveAbsence(wire.RecordID{}, m.committed.TableDigest, options.AbsenceQueries, m))
 		} else if m.isLiar {
 			reports = append(reports, requesttable.HeldReport{Serial: wire.WholeTableHeld - 1})
+			absentSerials = append(absentSerials, math.MaxUint64)
 		}
 	}
-	vouchCount := w.thresholds.Vouch
-	if w.flaw == flawTrustsLiars {
-		vouchCount--
+	result.HeldSerial = requesttable.VoteOnHeldSerial(reports, result.Base.Version.TableDigest, w.getVouchCount(flawTrustsLiars))
+	if len(options.AbsenceQueries) > 0 {
+		result.AbsentSerial = requesttable.SelectVouchedSerial(absentSerials, w.getVouchCount(flawTrustsLyingAbsence))
 	}
-	result.HeldSerial = requesttable.VoteOnHeldSerial(reports, result.Base.Version.TableDigest, vouchCount)
 	return result, nil
 }
 
@@ -265,9 +282,7 @@ type modelAnswers struct {
 
 func (a modelAnswers) Thresholds() quorum.Thresholds {
 	thresholds := a.writer.thresholds
-	if a.writer.flaw == flawTrustsLyingSearch {
-		thresholds.Vouch--
-	}
+	thresholds.Vouch = a.writer.getVouchCount(flawTrustsLyingSearch)
 	return thresholds
 }
 

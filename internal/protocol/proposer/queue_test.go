@@ -113,7 +113,7 @@ func newTurnEnvironment(table requesttable.Table, senderCount int, announcements
 func makeAnnouncement(kind announcementKind, id uint64, patch string) announcement {
 	header := announcementHeader{Kind: kind, ID: id, Anchor: anchor, UnixNano: new(scriptedEnvironment).Now().UnixNano()}
 	header.BaseID = makeETag(5).ValueID()
-	return announcement{header, []byte(patch), makeLifetime(0, time.Second)}
+	return announcement{announcementHeader: header, patch: []byte(patch), lifetime: makeLifetime(0, time.Second)}
 }
 
 func TestBatchHasOnlyVouchedAndUndecidedPatches(t *testing.T) {

@@ -36,7 +36,7 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 		}
 		return nil, nil
 	}
-	if err := c.searchChunks(table, c.listOwnQueries(table)); err != nil {
+	if err := c.searchChunksForCall(table); err != nil {
 		return nil, err
 	}
 	recorded := c.findRecordedResult(table, etag)

@@ -210,7 +210,9 @@ func TestNoCopyAppliesTwiceWithinTheRetention(t *testing.T) {
 }
 
 func TestRetentionModelDetectsFlaws(t *testing.T) {
-	for _, flaw := range []modelFlaw{flawTrustsLiars, flawWallClockUptime, flawUptimeSpansAWipe, flawTrustsLyingSearch} {
+	for _, flaw := range []modelFlaw{
+		flawTrustsLiars, flawWallClockUptime, flawUptimeSpansAWipe, flawTrustsLyingSearch, flawTrustsLyingAbsence,
+	} {
 		const seedCount = 30
 		failureCount := 0
 		for seed := range uint64(seedCount) {
@@ -247,8 +249,8 @@ func TestWriteCostIsIndependentOfTheNumberOfRequestIDs(t *testing.T) {
 	for index := range uint64(requestCount) {
 		etags = append(etags, writeRequest(index).ETag)
 	}
-	if g.searchCount > requestCount || g.chunkReadCount > 0 {
-		t.Errorf("%d writes took %d searches and %d reads of chunks, expected one search each", requestCount, g.searchCount, g.chunkReadCount)
+	if g.searchCount > 10 || g.chunkReadCount > 0 {
+		t.Errorf("%d writes took %d searches and %d reads of chunks, expected at most 10 and 0", requestCount, g.searchCount, g.chunkReadCount)
 	}
 	for index := uint64(0); index < requestCount; index += 97 {
 		if result := writeRequest(index); !isSameETag(result.ETag, etags[index]) || changeCount != requestCount {

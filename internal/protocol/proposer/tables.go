@@ -75,12 +75,24 @@ func (c *call) readChunk(id wire.RecordID) (register.ReadResult, error) {
 	}, register.ReadOptions{})
 }
 
-// listOwnQueries returns what the call must find in the chunks of table.
-func (c *call) listOwnQueries(table *requesttable.Table) (queries []wire.ChunkQuery) {
-	if len(table.Chains) == 0 || !c.request.needsRetention() {
+// searchChunksForCall lets table show whether the call's own request has taken effect.
+func (c *call) searchChunksForCall(table *requesttable.Table) error {
+	if len(table.Chains) == 0 {
 		return nil
 	}
 	if entry, isFound := table.FindEntry(c.id); isFound && entry.Outcome != requesttable.Unknown {
+		return nil
+	}
+	queries := c.listOwnQueries()
+	for _, query := range queries {
+		table.AcceptAbsence(query, c.absentSerial)
+	}
+	return c.searchChunks(table, queries)
+}
+
+// listOwnQueries returns what the call must look for in chunks.
+func (c *call) listOwnQueries() (queries []wire.ChunkQuery) {
+	if !c.request.needsRetention() {
 		return nil
 	}
 	queries = append(queries, wire.ChunkQuery{ID: c.id})
@@ -102,6 +114,7 @@ func (c *call) searchChunksFor(table *requesttable.Table, announcements []announ
 	for index := range announcements {
 		if other := &announcements[index]; other.HasCopies {
 			for _, id := range other.listIDs() {
+				table.AcceptAbsence(wire.ChunkQuery{ID: id}, other.absentSerial)
 				queries = append(queries, wire.ChunkQuery{ID: id})
 			}
 		}

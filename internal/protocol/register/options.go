@@ -25,6 +25,8 @@ type PrepareOptions struct {
 	IsBlind bool
 	// AsksClocks requests PrepareResult.Clocks and HeldSerial.
 	AsksClocks bool
+	// AbsenceQueries requests PrepareResult.AbsentSerial, with AsksClocks.
+	AbsenceQueries []wire.ChunkQuery
 	// IsPruned says that a read has just completed, so the result never has NeedsPruning.
 	IsPruned bool
 	// FailureCount is the number of the call's failed attempts. It lengthens the wait for slow members.
@@ -73,6 +75,8 @@ type PrepareResult struct {
 	Clocks []wire.Clocks
 	// HeldSerial is the (b+1)th highest wire.Reply.HeldSerial. Here wire.WholeTableHeld stands for the table of Base.
 	HeldSerial uint64
+	// AbsentSerial is the (b+1)th highest wire.Reply.AbsentSerial.
+	AbsentSerial uint64
 	// VouchCount is b+1.
 	VouchCount int
 }

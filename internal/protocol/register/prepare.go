@@ -145,6 +145,7 @@ func (p *Prepare) preparePageRequest(cursor wire.Version) *wire.Request {
 	request.TicketID = p.options.TicketID
 	request.AsksClocks = p.options.AsksClocks
 	request.AsksHeldSerial = p.options.AsksClocks
+	request.AbsenceQueries = p.options.AbsenceQueries
 	request.AsksLoad = r.group.Plan.WriteRoundTrip != 0
 	request.IsWriteBack = !p.requiredBase.IsZero() // An empty ballot must fit wherever a write-back would.
 	request.MinTurn = p.options.MinTurn

@@ -27,6 +27,7 @@ type memberSummary struct {
 	writeRate      uint64
 	clocks         wire.Clocks
 	heldSerial     uint64
+	absentSerial   uint64
 }
 
 func (p *Prepare) hasBallot() bool { return !p.ballot.IsZero() }
@@ -70,7 +71,8 @@ func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
 		p.withReaders.Add(member)
 	}
 	p.summaries[member] = memberSummary{
-		reply.Counter, reply.PendingCount, reply.Committed, math.MaxInt, reply.WriteRate, reply.Clocks, reply.HeldSerial,
+		reply.Counter, reply.PendingCount, reply.Committed, math.MaxInt, reply.WriteRate, reply.Clocks,
+		reply.HeldSerial, reply.AbsentSerial,
 	}
 	if reply.RefusedValueBytes != 0 {
 		p.summaries[member].maxStoredBytes = int(reply.RefusedValueBytes) - 1
@@ -198,13 +200,16 @@ func (p *Prepare) needsPruning() bool {
 	return overloadedCount >= p.pages.thresholds.Vouch && !p.options.IsPruned
 }
 
-func (p *Prepare) voteOnHeldSerial(baseDigest wire.TableDigest) uint64 {
+func (p *Prepare) voteOnSerials(result *PrepareResult) {
 	reports := make([]requesttable.HeldReport, 0, inlineMemberCount)
+	absentSerials := make([]uint64, 0, inlineMemberCount)
 	for member := range p.answered.All {
 		summary := &p.summaries[member]
 		reports = append(reports, requesttable.HeldReport{Serial: summary.heldSerial, Committed: summary.committed.TableDigest})
+		absentSerials = append(absentSerials, summary.absentSerial)
 	}
-	return requesttable.VoteOnHeldSerial(reports, baseDigest, p.pages.thresholds.Vouch)
+	result.HeldSerial = requesttable.VoteOnHeldSerial(reports, result.Base.Version.TableDigest, result.VouchCount)
+	result.AbsentSerial = requesttable.SelectVouchedSerial(absentSerials, result.VouchCount)
 }
 
 // addSummary sets the fields of result that derive from the members' summaries.
@@ -223,7 +228,7 @@ func (p *Prepare) addSummary(result *PrepareResult) {
 		for member := range p.answered.All {
 			result.Clocks[member] = p.summaries[member].clocks
 		}
-		result.HeldSerial = p.voteOnHeldSerial(result.Base.Version.TableDigest)
+		p.voteOnSerials(result)
 	}
 	if index := len(sizes) - p.pages.thresholds.WriteQuorum; index >= 0 {
 		slices.Sort(sizes)

@@ -27,6 +27,9 @@ func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.R
 		s.reply.WriteRate = r.turns.GetWriteRate(now, request.Record)
 		s.reply.HasReaders = r.subscriptions.countOpen(now, request.Record) >= minHotReaderCount
 	}
+	if len(request.AbsenceQueries) > 0 && status.HasBody() && s.reply.Committed.HasTable() {
+		s.reply.AbsentSerial = r.proveAbsence(request, s.reply.Committed.TableDigest)
+	}
 	if request.AsksClocks && (request.Kind == wire.KindPrepare || s.reply.HasPage) { // A shared ballot has no request table.
 		s.reply.Clocks.UnixMicro = uint64(r.options.GetReportedTime().UnixMicro())
 		s.reply.Clocks.MonotonicMicro = r.opening.OpeningID + uint64(now.Microseconds())
@@ -85,7 +88,7 @@ func (r *Replica) makePromise(
 	}
 	reply.HasPage = request.Kind == wire.KindQuery
 	if request.AsksHeldSerial && committed.version.HasTable() {
-		reply.HeldSerial = p.heldSerials.GetHeldSerial(request.Record, r.options.GetUptime(), r.options.RequestRetention)
+		reply.HeldSerial = p.heldSerials.GetHeldSerial(request.Record, r.options.GetUptime())
 	}
 	return fillPage(reply, request, committed, pending, viewOfWriter), status
 }

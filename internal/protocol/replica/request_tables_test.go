@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
@@ -17,6 +18,47 @@ func TestStoreNeedsTheTableThatItsVersionNames(t *testing.T) {
 		store.Table = table
 		f.requireStatus(pki.RoleClient, store, wire.StatusInvalid)
 	}
+}
+
+// A client of release 0.7.0 then sends its whole table.
+func TestStoreWithAnAbbreviatedTableGetsAMissingGroup(t *testing.T) {
+	store := newEditStore(newBallot(1, 1), 1)
+	store.Table = []byte{0x80, 0}
+	startBallotFixture(t).requireStatus(pki.RoleClient, store, wire.StatusMissingGroup)
+}
+
+func TestMemberReportsOnlySerialsThatItHasHeldSinceItsStart(t *testing.T) {
+	f, uptime, round := startBallotFixture(t), time.Hour, uint64(0)
+	f.options.GetUptime = func() time.Duration { return uptime }
+	f.restartWithFloors()
+	commitSerial := func(serial uint64) {
+		table := requesttable.Table{Serial: serial, Horizon: wire.Position{Counter: 1}}
+		round += 100
+		ballot := wire.RecordBallot{Term: f.getTerms().Reports[0].Term, Round: round, Nonce: 1}
+		f.completeWrite(attachTable(newPlainStore(ballot, round), table.Encode()))
+	}
+	requireHeldSerial := func(minutes time.Duration, expected uint64) {
+		t.Helper()
+		uptime += minutes * time.Minute
+		prepare := newPrepare(uint64(uptime) | 1)
+		prepare.AsksHeldSerial = true
+		requireEqual(t, "HeldSerial", f.callAsClient(prepare).HeldSerial, expected)
+	}
+	commitSerial(5)
+	requireHeldSerial(10, 0)
+	commitSerial(6)
+	requireHeldSerial(4, 0)
+	requireHeldSerial(2, 5)
+	requireHeldSerial(10, wire.WholeTableHeld)
+	commitSerial(7)
+	requireHeldSerial(0, 0)
+	requireHeldSerial(10, 0)
+	commitSerial(2) // Later requests can have the serial 7 again.
+	requireHeldSerial(10, 0)
+	uptime = 0
+	f.restartWithFloors()
+	requireHeldSerial(14, 0)
+	requireHeldSerial(1, wire.WholeTableHeld)
 }
 
 func TestTableChoiceLimitsTheTableOfAReply(t *testing.T) {

@@ -40,6 +40,23 @@ func (t *Table) GetChunkResult(query wire.ChunkQuery) (match *Entry, isResolved 
 	return match, isResolved || len(t.Chains) == 0
 }
 
+// AcceptAbsence resolves query without a search, if the chunks of t have no request above absentSerial.
+// A correct member has found no match in a chosen table with that serial, so any match was added later.
+func (t *Table) AcceptAbsence(query wire.ChunkQuery, absentSerial uint64) {
+	_, isResolved := t.GetChunkResult(query)
+	hasLaterRequest := func(chain Chain) bool { return chain.LastSerial > absentSerial }
+	if !isResolved && absentSerial != 0 && !slices.ContainsFunc(t.Chains, hasLaterRequest) {
+		t.setChunkResult(query, nil)
+	}
+}
+
+func (t *Table) setChunkResult(query wire.ChunkQuery, match *Entry) {
+	if t.chunkResults == nil {
+		t.chunkResults = map[wire.ChunkQuery]*Entry{}
+	}
+	t.chunkResults[query] = match
+}
+
 // IsFinished reports whether the table has the results.
 func (s *ChunkSearch) IsFinished() bool { return len(s.Lookup.Chains) == 0 }
 
@@ -126,13 +143,10 @@ func (s *ChunkSearch) resolveChain(chain wire.ChunkChain, matches []wire.ChunkMa
 	if !s.IsFinished() {
 		return
 	}
-	if s.table.chunkResults == nil {
-		s.table.chunkResults = map[wire.ChunkQuery]*Entry{}
+	for _, query := range s.Lookup.Queries {
+		s.table.setChunkResult(query, nil)
 	}
 	results := s.table.chunkResults
-	for _, query := range s.Lookup.Queries {
-		results[query] = nil
-	}
 	for _, match := range s.matches {
 		if int(match.QueryIndex) >= len(s.Lookup.Queries) {
 			continue // More than b members lie.

@@ -16,6 +16,8 @@ const (
 	chunkFormat = 1
 	// maxChunkBatchCount bounds the factor by which a chunk grows with the requests in one version.
 	maxChunkBatchCount = 6
+	// The writes of about keptBatchCount versions stay in the table, so that AcceptAbsence covers the waiting calls.
+	keptBatchCount = 8
 	// chunkUnixNano is the time in a chunk's ETag, and chunkIDSuffix the end of its record ID.
 	chunkUnixNano = -3
 	chunkIDSuffix = "\xf1\x9a\x60"
@@ -75,7 +77,8 @@ func (t *Table) NewChunk(record wire.RecordID, ballot wire.RecordBallot, batchCo
 	if t.IsFirstFormat || !hasSpace || isNamedByBase || len(t.Entries)+t.Evicted.countSlots() < minCount {
 		return nil, Table{}
 	}
-	moved, remaining, movedCount := t.splitRequests(min(MinEntryCount, capacity.EntryCount/2))
+	keptCount := min(MinEntryCount+keptBatchCount*(batchCount-1), capacity.EntryCount/4)
+	moved, remaining, movedCount := t.splitRequests(keptCount)
 	if movedCount < minCount {
 		return nil, Table{}
 	}

@@ -159,10 +159,7 @@ func Decode(encoded []byte) (Table, error) {
 	case firstFormat:
 		d.readPositions(&table)
 	case secondFormat:
-		table.Serial = d.readUvarint()
-		table.ExpiredSerial = table.Serial - d.readUvarint()
-		d.readPositions(&table)
-		d.readChains(&table)
+		d.readSecondHeader(&table)
 	default:
 		return Table{}, fmt.Errorf("%w: format number is %d, expected at most %d", ErrMalformed, encoded[0], secondFormat)
 	}
@@ -185,6 +182,16 @@ func Decode(encoded []byte) (Table, error) {
 	return table, nil
 }
 
+// decodeChains is Decode without the requests, for the second format.
+func decodeChains(encoded []byte) (table Table, isValid bool) {
+	if len(encoded) == 0 || encoded[0] != secondFormat {
+		return Table{}, false
+	}
+	d := decoder{remaining: encoded[1:]}
+	d.readSecondHeader(&table)
+	return table, !d.hasFailed
+}
+
 // decoder returns zeros after its first failure.
 type decoder struct {
 	remaining []byte
@@ -198,7 +205,10 @@ func (d *decoder) readPositions(table *Table) {
 	}
 }
 
-func (d *decoder) readChains(table *Table) {
+func (d *decoder) readSecondHeader(table *Table) {
+	table.Serial = d.readUvarint()
+	table.ExpiredSerial = table.Serial - d.readUvarint()
+	d.readPositions(table)
 	for range d.readNumber(wire.MaxChainCount) {
 		var chain Chain
 		chain.Slot = uint8(d.readNumber(wire.MaxChainCount - 1))

@@ -8,13 +8,13 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// sampleCount is the number of samples of one record in each retention. A request expires up to one interval late.
-const sampleCount = 64
+// sampleInterval is the least distance of one record's samples. A request expires up to that much later than it could.
+const sampleInterval = 15 * time.Second
 
 // HeldSerials measures for how long a member has held the committed tables of some records. All times are the uptime of
 // its process, and nothing is stored, so no clock step, pause or restart can overstate a duration. The zero value is ready.
 type HeldSerials struct {
-	// samples omits a record whose table has not changed for the retention, or since the start. Each list ascends.
+	// samples omits a record whose table has not changed for Retention, or since the start. Each list ascends.
 	samples     map[wire.RecordID][]heldSample
 	nextSweepAt time.Duration
 }
@@ -26,20 +26,19 @@ type heldSample struct {
 }
 
 // RecordCommit follows each change of the record's committed table. serial is the result of ReadSerial, or 0 if unknown.
-func (h *HeldSerials) RecordCommit(record wire.RecordID, serial uint64, uptime, retention time.Duration) {
-	interval := retention / sampleCount
+func (h *HeldSerials) RecordCommit(record wire.RecordID, serial uint64, uptime time.Duration) {
 	if uptime >= h.nextSweepAt {
-		h.nextSweepAt = uptime + 4*interval
+		h.nextSweepAt = uptime + 4*sampleInterval
 		maps.DeleteFunc(h.samples, func(_ wire.RecordID, samples []heldSample) bool {
-			return countHeldSamples(samples, uptime-retention) == len(samples)
+			return countHeldSamples(samples, uptime-Retention) == len(samples)
 		})
 	}
 	if len(h.samples) == 0 {
 		h.samples = map[wire.RecordID][]heldSample{}
 	}
-	sample := heldSample{committedBefore: uptime.Truncate(interval) + interval, serial: serial}
+	sample := heldSample{committedBefore: uptime.Truncate(sampleInterval) + sampleInterval, serial: serial}
 	samples := h.samples[record]
-	samples = slices.Delete(samples, 0, max(countHeldSamples(samples, uptime-retention)-1, 0))
+	samples = slices.Delete(samples, 0, max(countHeldSamples(samples, uptime-Retention)-1, 0))
 	// A serial falls only if a table has lost its predecessor's, and later requests may then have that one again.
 	samples = slices.DeleteFunc(samples, func(earlier heldSample) bool {
 		return earlier.committedBefore >= sample.committedBefore || (earlier.serial > serial && serial != 0)
@@ -48,10 +47,10 @@ func (h *HeldSerials) RecordCommit(record wire.RecordID, serial uint64, uptime, 
 }
 
 // GetHeldSerial returns the value for wire.Reply.HeldSerial.
-func (h *HeldSerials) GetHeldSerial(record wire.RecordID, uptime, retention time.Duration) uint64 {
+func (h *HeldSerials) GetHeldSerial(record wire.RecordID, uptime time.Duration) uint64 {
 	samples := h.samples[record]
-	switch heldCount := countHeldSamples(samples, uptime-retention); {
-	case heldCount == len(samples) && uptime >= retention:
+	switch heldCount := countHeldSamples(samples, uptime-Retention); {
+	case heldCount == len(samples) && uptime >= Retention:
 		return wire.WholeTableHeld
 	case heldCount > 0:
 		return samples[heldCount-1].serial
@@ -81,6 +80,11 @@ func VoteOnHeldSerial(reports []HeldReport, baseDigest wire.TableDigest, vouchCo
 			serials = append(serials, report.Serial)
 		}
 	}
+	return SelectVouchedSerial(serials, vouchCount)
+}
+
+// SelectVouchedSerial sorts serials, and returns the highest that vouchCount of them reach, or 0.
+func SelectVouchedSerial(serials []uint64, vouchCount int) uint64 {
 	if len(serials) < vouchCount {
 		return 0
 	}

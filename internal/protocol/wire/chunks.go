@@ -6,9 +6,10 @@ import "math"
 
 // Limits of a record's chunks, and of a SearchChunks request.
 const (
-	MaxChainCount      = 64
-	MaxChainChunkCount = 256
-	MaxChunkQueryCount = 2 * MaxBatchCount // an ID and an alias for each announcement
+	MaxChainCount        = 64
+	MaxChainChunkCount   = 256
+	MaxChunkQueryCount   = 2 * MaxBatchCount // an ID and an alias for each announcement
+	MaxAbsenceQueryCount = 16
 
 	maxChunkMatchBytes = 160
 )
@@ -71,10 +72,14 @@ func (c *codec) codeChunkLookup(lookup *ChunkLookup) {
 		c.codeSmallNumber(&chain.ChunkCount, MaxChainChunkCount)
 		c.codeArray(chain.Digest[:])
 	}
-	codeLength(c, &lookup.Queries, 8+1, MaxChunkQueryCount)
-	for index := range lookup.Queries {
-		c.codeUint64(&lookup.Queries[index].ID)
-		c.codeBool(&lookup.Queries[index].IsTag)
+	c.codeChunkQueries(&lookup.Queries, MaxChunkQueryCount)
+}
+
+func (c *codec) codeChunkQueries(queries *[]ChunkQuery, maxCount int) {
+	codeLength(c, queries, 8+1, maxCount)
+	for index := range *queries {
+		c.codeUint64(&(*queries)[index].ID)
+		c.codeBool(&(*queries)[index].IsTag)
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	fieldAsksTermChanges
 	fieldPriority
 	fieldAsksHeldSerial
+	fieldAbsenceQueries
 
 	// These two share a bit that only a Store uses, which servers of earlier releases ignore in other requests.
 	fieldAsksClocks       = fieldIsReplaced
@@ -52,6 +53,7 @@ const (
 	fieldMissedWrites
 	fieldHasOutsideCopies
 	fieldHeldSerial
+	fieldAbsentSerial
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -80,6 +82,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.Priority != 0, fieldPriority)
 	fields.addIf(r.AsksClocks, fieldAsksClocks)
 	fields.addIf(r.AsksHeldSerial, fieldAsksHeldSerial)
+	fields.addIf(len(r.AbsenceQueries) > 0, fieldAbsenceQueries)
 	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
 	fields.addIf(r.IsBlind, fieldIsBlind)
 	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
@@ -102,6 +105,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.HasReaders, fieldHasReaders)
 	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
 	fields.addIf(r.HeldSerial != 0, fieldHeldSerial)
+	fields.addIf(r.AbsentSerial != 0, fieldAbsentSerial)
 	fields.addIf(r.HasBacklog, fieldHasBacklog)
 	fields.addIf(r.HasOutsideCopies, fieldHasOutsideCopies)
 	fields.addIf(r.Kind == KindList && r.Control != nil && len(r.Control.MissedWrites) > 0, fieldMissedWrites)
@@ -157,6 +161,9 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	if fields.contains(fieldPriority) {
 		codeEnum(c, &r.Priority, MaxCallPriority)
 	}
+	if fields.contains(fieldAbsenceQueries) {
+		c.codeChunkQueries(&r.AbsenceQueries, MaxAbsenceQueryCount)
+	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
 		r.AsksListDigest = !r.Kind.IsLookup() && r.Kind != KindStatus && fields.contains(fieldAsksListDigest)
@@ -204,6 +211,9 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	}
 	if fields.contains(fieldHeldSerial) {
 		c.codeVarint(&r.HeldSerial)
+	}
+	if fields.contains(fieldAbsentSerial) {
+		c.codeVarint(&r.AbsentSerial)
 	}
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)
