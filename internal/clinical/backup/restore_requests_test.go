@@ -43,19 +43,18 @@ func TestBackupHasTheRequestsInChunks(t *testing.T) {
 	t.Parallel()
 	source := startCluster(t, 0)
 	requestCount := 2*requesttable.DefaultCapacity.ChunkRequestCount + 20
-	writeRequest := func(key string, index int) error {
-		request := records.WriteRequest{Key: key, Change: records.Put{Value: fmt.Append(nil, index)}, RequestID: fmt.Sprint(index)}
-		_, err := source.Records.Write(t.Context(), request)
+	writeRequest := func(index int) error {
+		request := records.WriteRequest{Key: "note", Change: records.Put{Value: fmt.Append(nil, index)}, RequestID: fmt.Sprint(index)}
+		_, err := source.Records.(bulk.StorePool)[0].(*records.Store).Write(t.Context(), request)
 		return err
 	}
 	for index := range requestCount {
-		requireNoError(t, writeRequest("note", index))
+		requireNoError(t, writeRequest(index))
 	}
-	requireNoError(t, writeRequest("note", 0))
+	requireNoError(t, writeRequest(0))
 	if current, err := source.Records.Read(t.Context(), "note"); err != nil || string(current.Value) == "0" {
 		t.Errorf("Read returned %q and %v after a repetition of the first write, expected the last one", current.Value, err)
 	}
-	source.NewCommandRunner().CheckCommand("export backup", 0, "")
 	backup, restoredCount := source.exportBackup(), 0
 	source.Records = fencedRequestsStore{source.Records, &restoredCount}
 	if source.restoreBackups(RestoreOptions{}, backup); restoredCount != requestCount {

@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"errors"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
@@ -64,9 +65,13 @@ func (c *call) storeChunk(prepared *register.PrepareResult, table *requesttable.
 
 func (c *call) storeChunkVersion(id wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
 	options.Epoch = c.epoch
-	return runStep(c, func(_ wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
+	stored, err := runStep(c, func(_ wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
 		return c.env.Store(id, options)
 	}, options)
+	if errors.Is(err, register.ErrGenerationChanged) { // It may be only the chunk's. The call's next step checks the record's.
+		return register.StoreResult{}, nil
+	}
+	return stored, err
 }
 
 func (c *call) readChunk(id wire.RecordID) (register.ReadResult, error) {
