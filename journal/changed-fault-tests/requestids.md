@@ -14,3 +14,4 @@
 | The tests of abbreviated tables | Deleted | So is the mechanism. |
 | The simulator with `--small-tables` | Two thirds of the seeds store chunks. Liars claim every serial and falsify searches. The check of descent also covers chunks and serials, and lets a chunk replace a settled one with a lower ETag. | New mechanism |
 | The same, in the seeds with contention outside the queue | A refusal by a full queue is no violation. | These seeds disable the queue for seconds under bursts, and now add a round to most writes. Seed 56 then had 32 writers that had waited 2 s, which the queue must refuse. |
+| `TestRepeatedWriteIsRecognizedByItsRequestID` | It fills the table with 1,024 writes that expect one ETag, and requires the first result after a burst of others. | Those others now move to chunks, and evict no entry. |

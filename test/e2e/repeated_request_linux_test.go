@@ -87,12 +87,13 @@ func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
 	requireRecognition()
 	commandLine{t, cluster.ClientConfigPath()}.requireValue("key", "3")
 
-	eTag := callGateway(t, cluster, http.MethodGet, "key", "").eTag
-	for range 128 {
-		eTag = requireWrite(204, http.MethodPut, "4", eTag, "e")
-	}
-	for range 1024 / 128 { // These fill the request table.
+	for range 2 { // These move to chunks, and displace no other entry.
 		sendConcurrentPuts(t, cluster, 128)
+	}
+	requireRecognition()
+	eTag := callGateway(t, cluster, http.MethodGet, "key", "").eTag
+	for range 1024 { // These fill the request table.
+		eTag = requireWrite(204, http.MethodPut, "4", eTag, "e")
 	}
 	requireWrite(504, http.MethodPut, "1", absent, "a")
 }
