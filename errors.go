@@ -23,7 +23,7 @@ var (
 	// An outage or a wrong secret never causes it.
 	ErrNotFound = records.ErrNotFound
 	// ErrIncomplete means that the record is a list which lacks resources that an import could not store,
-	// that ListChart could not read some keys, or that a History has a gap.
+	// that ListChart could not read some keys, or that a History or the change feed has a gap.
 	// A program may show the result only together with a warning.
 	ErrIncomplete = records.ErrIncomplete
 	// ErrUnavailable means that no decision was reached in time, and that a write had no effect.
@@ -50,6 +50,10 @@ var (
 	ErrVersionNotKept = records.ErrVersionNotKept
 	// ErrNoArchive means that none of Config.RepairAgents keeps the records' history.
 	ErrNoArchive = history.ErrNoArchive
+	// ErrCursorExpired means that a cursor of the change feed is older than the archives' retention.
+	ErrCursorExpired = history.ErrCursorExpired
+	// ErrInvalidCursor means that a text is not a cursor of this cluster's change feed.
+	ErrInvalidCursor = history.ErrInvalidCursor
 	// ErrInvalidActor means that WriteRequest.Actor is too long or not printable.
 	ErrInvalidActor = records.ErrInvalidActor
 	// ErrInvalidVersion means that a text is not the result of Version.String.

@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 		newListCommand(),
 		newWatchCommand(),
 		newHistoryCommand(),
+		newFeedCommand(),
 
 		newInspectCommand(),
 	})

@@ -61,6 +61,10 @@ class Gateway:
         response = self._send_request("POST", "/v1/batch-read", {"Content-Type": "application/json"}, body)
         return {result["key"]: decode_batch_result(result) for result in json.loads(response.body)["records"]}
 
+    def get_json(self, path: str) -> dict[str, Any]:
+        document: dict[str, Any] = json.loads(self._send_request("GET", path, {}).body)
+        return document
+
     def create_record(self, key: str, value: bytes) -> None:
         """Does nothing if the record exists."""
         try:

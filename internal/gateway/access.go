@@ -29,6 +29,9 @@ func (h *handler) checkAccess(c *call, operation, key string) *problem {
 	if refusal != nil {
 		return refusal
 	}
+	if operation == operationChanges && key == "" { // serveChanges checks each key of the result.
+		return nil
+	}
 	if err := maskstore.ValidateKey(key); err != nil {
 		return convertError(err)
 	}

@@ -41,7 +41,7 @@ func newMetrics(registry prometheus.Registerer, auditLog *audit.Log, memory *lim
 	// A series must exist at zero, or an alert on its increase misses the first event.
 	for _, operation := range []string{
 		operationGet, operationExists, operationList, operationWatch, operationHistory, operationPut, operationPatch, operationDelete,
-		operationLastKnown,
+		operationLastKnown, operationChanges,
 		operationPut + conditionalSuffix, operationPatch + conditionalSuffix, operationDelete + conditionalSuffix,
 	} {
 		m.durations.WithLabelValues(operation)

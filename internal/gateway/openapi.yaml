@@ -402,6 +402,32 @@ paths:
               schema: {type: string, format: binary}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/IncompleteList"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/changes:
+    get:
+      operationId: getChanges
+      summary: List the keys of the records that have changed after a cursor
+      description: Each changed record that the token may read appears at least once. The request does not wait for changes.
+      parameters:
+        - name: cursor
+          in: query
+          description: That of the previous response. Without it, the response has no keys, and a cursor for the present.
+          schema: {type: string, minLength: 1}
+        - name: patient
+          in: query
+          description: Selects only the FHIR lists of these charts.
+          style: form
+          explode: true
+          schema: {type: array, maxItems: 1000, items: {type: string}}
+      responses:
+        "200":
+          description: One page of the feed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Changes"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.yaml:
@@ -580,6 +606,8 @@ components:
         - chart_closed
         - person_change
         - no_archive
+        - invalid_cursor
+        - cursor_expired
         - precondition_failed
         - value_too_large
         - unsupported_encoding
@@ -628,6 +656,27 @@ components:
         gaps:
           type: array
           items: {$ref: "#/components/schemas/BatchResult"}
+    Changes:
+      type: object
+      required: [complete, keys, cursor, more]
+      properties:
+        complete: {type: boolean, description: "False if changes may be missing. Read all your records again, and continue."}
+        keys: {type: array, items: {type: string}, description: The records that may have changed.}
+        cursor: {type: string, description: Selects the following changes.}
+        more: {type: boolean, description: True if the next request should follow at once.}
+        complete_until:
+          type: string
+          format: date-time
+          description: The feed has returned every earlier write outside its gaps. It is absent while a changed record is unreadable.
+        gaps:
+          type: array
+          description: The periods in which changes may be missing.
+          items:
+            type: object
+            required: [from, to]
+            properties:
+              from: {type: string, format: date-time}
+              to: {type: string, format: date-time}
     History:
       type: object
       required: [complete, versions]

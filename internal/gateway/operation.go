@@ -22,6 +22,7 @@ const (
 	operationList    = "list"
 	operationWatch   = "watch"
 	operationHistory = "history"
+	operationChanges = "changes" // discloses only that the record may have changed
 	operationPut     = "put"
 	operationPatch   = "patch"
 	operationDelete  = "delete"
@@ -32,7 +33,7 @@ const (
 )
 
 func isRead(operation string) bool {
-	reads := []string{operationGet, operationExists, operationList, operationWatch, operationHistory, operationLastKnown}
+	reads := []string{operationGet, operationExists, operationList, operationWatch, operationHistory, operationLastKnown, operationChanges}
 	return slices.Contains(reads, operation)
 }
 

@@ -24,6 +24,7 @@ var (
 	problemInvalidRequest       = newProblem(http.StatusBadRequest, "invalid_request")
 	problemInvalidKey           = newProblem(http.StatusBadRequest, "invalid_key")
 	problemInvalidPatch         = newProblem(http.StatusBadRequest, "invalid_patch")
+	problemInvalidCursor        = newProblem(http.StatusBadRequest, "invalid_cursor")
 	problemEmptyValue           = newProblem(http.StatusBadRequest, "empty_value")
 	problemUnknownRoute         = newProblem(http.StatusBadRequest, "unknown_route")
 	problemConnectionClosed     = newProblem(http.StatusBadRequest, "connection_closed")
@@ -39,6 +40,7 @@ var (
 	problemErased               = newProblem(http.StatusGone, "erased")
 	problemChartClosed          = newProblem(http.StatusGone, "chart_closed")
 	problemPersonChange         = newProblem(http.StatusUnprocessableEntity, "person_change")
+	problemCursorExpired        = newProblem(http.StatusGone, "cursor_expired")
 	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
 	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
@@ -91,6 +93,10 @@ func convertError(err error) *problem {
 		kind = problemVersionLost
 	case errors.Is(err, maskstore.ErrVersionNotKept):
 		kind = problemVersionNotKept
+	case errors.Is(err, maskstore.ErrInvalidCursor):
+		kind = problemInvalidCursor
+	case errors.Is(err, maskstore.ErrCursorExpired):
+		kind = problemCursorExpired
 	case errors.Is(err, maskstore.ErrNoArchive):
 		kind = problemNoArchive
 	case errors.Is(err, records.ErrConditionFalse):

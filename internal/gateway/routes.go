@@ -14,6 +14,7 @@ const (
 	chartsPrefix  = "/v1/charts/"
 	watchPrefix   = "/v1/watch/"
 	historyPrefix = "/v1/history/"
+	changesPath   = "/v1/changes"
 	batchReadPath = "/v1/batch-read"
 	fhirPrefix    = "/fhir/"
 	openAPIPath   = "/v1/openapi.yaml"
@@ -44,6 +45,7 @@ var routes = []route{
 	{watchPrefix + "{key}", []string{http.MethodGet}, (*handler).serveWatch},
 	{historyPrefix + "{key}", []string{http.MethodGet}, (*handler).serveHistory},
 	{lastKnownPrefix + "{key}", []string{http.MethodGet}, (*handler).serveLastKnown},
+	{changesPath, []string{http.MethodGet}, (*handler).serveChanges},
 	{openAPIPath, []string{http.MethodGet, http.MethodHead}, (*handler).serveOpenAPIDocument},
 }
 
@@ -57,7 +59,8 @@ func (r route) matchPath(path string) (parameter string, matches bool) {
 // routeCall does not use http.ServeMux, which redirects paths that contain "//", "/./" or "/../". All of these are valid in a key.
 func (h *handler) routeCall(c *call) *problem {
 	hasQuery := c.request.URL.RawQuery != "" || c.request.URL.ForceQuery
-	if hasQuery && !isFHIRPath(c.request.URL.Path) && !strings.HasPrefix(c.request.URL.Path, historyPrefix) {
+	path := c.request.URL.Path
+	if hasQuery && !isFHIRPath(path) && !strings.HasPrefix(path, historyPrefix) && path != changesPath {
 		return problemInvalidRequest.withDetail("the URL has a query string; write a question mark in a key as %%3F")
 	}
 	for _, r := range routes {

@@ -124,13 +124,14 @@ func TestNoRouteExceedsAScope(t *testing.T) {
 	for _, r := range routes {
 		for _, method := range r.methods {
 			hasCase := slices.ContainsFunc(routeCases, func(c routeCase) bool { return c.pattern == r.pattern && c.method == method })
-			if !hasCase && r.pattern != openAPIPath && r.pattern != chartsPrefix+"{id}" {
+			if !hasCase && r.pattern != openAPIPath && r.pattern != changesPath && r.pattern != chartsPrefix+"{id}" {
 				t.Errorf("routeCases has no case for %s %s", method, r.pattern)
 			}
 		}
 	}
 	for _, scope := range scopeCases {
 		t.Run(fmt.Sprint(scope.rules, "charts"), func(t *testing.T) { checkChartsWithScope(t, scope) })
+		t.Run(fmt.Sprint(scope.rules, "changes"), func(t *testing.T) { checkChangesWithScope(t, scope) })
 		for _, route := range routeCases {
 			t.Run(fmt.Sprint(scope.rules, route.method, route.pattern), func(t *testing.T) { checkRouteWithScope(t, route, scope) })
 		}

@@ -82,7 +82,7 @@ type Archive struct {
 	// valueAddedAt has the end of each record's last fetch, until a flush has followed it.
 	valueAddedAt map[wire.RecordID]time.Time
 
-	changeLogID    uint64    // see history.ChangePage.InstanceID
+	changeLogID    uint64    // see history.LogPosition
 	changesSince   time.Time // the start of the change log
 	recentCoverage recentCoverage
 

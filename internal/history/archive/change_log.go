@@ -73,9 +73,9 @@ func (d database) addChanges(records []wire.RecordID, horizon, now time.Time) er
 	return batch.Commit(pebble.NoSync)
 }
 
-// readChanges appends the blocks after page.Position to page. It sets page.Horizon only if blocks remain.
+// readChanges appends the blocks after page.LogPosition.Position to page. It sets page.Horizon only if blocks remain.
 func (d database) readChanges(page *history.ChangePage, limit int) error {
-	blocks, err := d.NewIter(&pebble.IterOptions{LowerBound: encodeChangeKey(page.Position + 1), UpperBound: []byte{changeTable + 1}})
+	blocks, err := d.NewIter(&pebble.IterOptions{LowerBound: encodeChangeKey(page.LogPosition.Position + 1), UpperBound: []byte{changeTable + 1}})
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (d database) readChanges(page *history.ChangePage, limit int) error {
 			page.Horizon = time.Unix(0, horizonUnixNano).UTC()
 			break
 		}
-		page.Position = decodeChangeKey(blocks.Key())
+		page.LogPosition.Position = decodeChangeKey(blocks.Key())
 		horizonUnixNano = max(horizonUnixNano, int64(binary.BigEndian.Uint64(blocks.Value())))
 		page.RecordIDs = append(page.RecordIDs, blocks.Value()[8:]...)
 	}
@@ -152,17 +152,18 @@ func (a *Archive) listChangeCoverage(since time.Time) ([]history.RangeCoverage, 
 
 // ListChanges answers at once with the changes that the archive has logged.
 func (a *Archive) ListChanges(_ context.Context, query history.ChangeQuery) (history.ChangePage, error) {
-	page := history.ChangePage{InstanceID: a.changeLogID, Time: a.getTime()}
+	page := history.ChangePage{Time: a.getTime(), Retention: a.options.Retention, RecoveredEpoch: a.network.Map().Recovery.RecoveredEpoch}
+	page.LogPosition.InstanceID = a.changeLogID
 	if query.Since.IsZero() {
 		a.logMutex.Lock()
 		defer a.logMutex.Unlock()
-		page.Position = a.database.changeLog.lastPosition
+		page.LogPosition.Position = a.database.changeLog.lastPosition
 		return page, nil
 	}
 	// Two archives' clocks can each be off by clockTolerance.
-	page.Position = query.Since.Add(-2 * clockTolerance).UnixNano()
-	if query.InstanceID == a.changeLogID {
-		page.Position = max(page.Position, query.Position)
+	page.LogPosition.Position = query.Since.Add(-2 * clockTolerance).UnixNano()
+	if query.LogPosition.InstanceID == a.changeLogID {
+		page.LogPosition.Position = max(page.LogPosition.Position, query.LogPosition.Position)
 	}
 	var err error
 	page.Ranges, err = a.listChangeCoverage(query.Since.Add(-time.Second))
