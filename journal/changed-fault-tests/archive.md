@@ -6,3 +6,4 @@
 | `TestAuditListsAReadFromASingleServer` (an expected failure) | Only a confirmed read counts. | The read is listed as unconfirmed if it happens in the first seconds of the archive, so the result depended on the timing. |
 | `TestAuditAddsNoReadToAChartThatDoesNotExist` | It passes `--all-keys`. | Only that flag reads records, so the test would otherwise check nothing. |
 | `TestReadIsConfirmedOnceByMoreThanTheLiars` | Each expiry of the votes advances the test's clock by the period between two expiries. | Confirmed reads now expire by their age, and not by the number of calls. |
+| `TestCallsThatKeepAValueExcludeUnfinishedWrites` | `fleet publish` must fence a record that it keeps after an interrupted publication, and must not write it otherwise. Before, it had to fence it after any Prepare. | A publication now [writes only what has changed](../fleet-receipts.md). Only a publication can leave an unfinished write of a host's record, and it removes the host's receipt first. |

@@ -1,15 +1,18 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/fleet"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/records/hostupdate"
 )
@@ -57,6 +60,26 @@ func (c protocolClient) requireFence(name, key string, action func()) {
 	}
 }
 
+func (c protocolClient) readBallot(key string) wire.RecordBallot {
+	current, err := c.coordinator.Read(c.t.Context(), c.keyring.GetRecordID(key), register.ReadOptions{})
+	requireNoError(c.t, err)
+	return current.Version.RecordBallot
+}
+
+// preparePublication returns a function that publishes the certificates and keys that the administrator has now.
+func preparePublication(t *testing.T, admin commandLine) func(ctx context.Context, reportHost func()) error {
+	configuration, err := config.LoadClient(admin.configPath)
+	requireNoError(t, err)
+	publication, err := fleet.NewPublication(t.Context(), configuration)
+	requireNoError(t, err)
+	client := openProtocolClient(t, admin.configPath)
+	store := records.NewStore(client.coordinator, client.keyring)
+	return func(ctx context.Context, reportHost func()) error {
+		_, err := publication.Publish(ctx, store, reportHost)
+		return err
+	}
+}
+
 // 0.6 fhir-19
 func TestCallsThatKeepAValueExcludeUnfinishedWrites(t *testing.T) {
 	f := startHistoryCluster(t, 10)
@@ -74,10 +97,20 @@ func TestCallsThatKeepAValueExcludeUnfinishedWrites(t *testing.T) {
 	})
 
 	admin.requireExit(0, "fleet", "publish")
+	hostKey := envelope.ReserveHostKey(hostupdate.FormatKey(writer.coordinator.Identity()))
+	publishEarlierState := preparePublication(t, admin)
+	publishedBallot := writer.readBallot(hostKey)
+	requireNoError(t, publishEarlierState(t.Context(), func() {}))
+	if ballot := writer.readBallot(hostKey); ballot != publishedBallot {
+		t.Errorf("an unchanged publication has changed the ballot from %v to %v, expected no write", publishedBallot, ballot)
+	}
+	admin.requireExit(0, "key", "add")
+	interrupted, interrupt := context.WithCancel(t.Context())
+	if err := preparePublication(t, admin)(interrupted, interrupt); err == nil {
+		t.Error("the interrupted publication has succeeded")
+	}
 	publisher := openProtocolClient(t, f.cluster.AdminConfigPath())
-	publisher.requireFence("fleet publish", envelope.ReserveHostKey(hostupdate.FormatKey(writer.coordinator.Identity())), func() {
-		admin.requireExit(0, "fleet", "publish")
-	})
+	publisher.requireFence("fleet publish", hostKey, func() { requireNoError(t, publishEarlierState(t.Context(), func() {})) })
 
 	since := time.Now().Format(time.RFC3339Nano)
 	commandLine{t, filepath.Join(bundleDirectory, "client.toml")}.putValue("dose", "50 mg")

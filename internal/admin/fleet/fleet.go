@@ -34,10 +34,12 @@ type Publication struct {
 	// WithdrawsKeys lets Publish replace a record that has a key which the secrets lack.
 	WithdrawsKeys bool
 
-	certificates []issued.Certificate
-	secrets      *envelope.Secrets
-	signingKey   ed25519.PrivateKey
-	isRecipient  func(issued.Certificate) bool
+	certificates    []issued.Certificate // without their PEM
+	loadCertificate func(issued.Certificate) (issued.Certificate, error)
+	secrets         *envelope.Secrets
+	keyIDText       string // names the value keys of secrets
+	signingKey      ed25519.PrivateKey
+	isRecipient     func(issued.Certificate) bool
 }
 
 // NewPublication collects the secrets and the certificates of admin.toml. It needs the servers to confirm the revocations.
@@ -51,7 +53,13 @@ func NewPublication(ctx context.Context, admin config.Client) (Publication, erro
 		return Publication{}, err
 	}
 	secrets, certificates, err := issuer.PreparePublication(ctx)
-	return Publication{certificates: certificates, secrets: secrets, signingKey: authority.Key(), isRecipient: issuer.IsRecipient}, err
+	if err != nil {
+		return Publication{}, err
+	}
+	return Publication{
+		certificates: certificates, loadCertificate: issuer.LoadCertificate, isRecipient: issuer.IsRecipient,
+		secrets: secrets, keyIDText: fmt.Sprint(secrets.ListValueKeyIDs()), signingKey: authority.Key(),
+	}, nil
 }
 
 // CountHosts returns the number of hosts that the administrator's directory has. Publish may find more.
@@ -67,7 +75,7 @@ type Report struct {
 // It may be interrupted and repeated.
 func (p Publication) Publish(ctx context.Context, store *records.Store, reportHost func()) (Report, error) {
 	// The marker comes first, so that CheckActivation also notices an interrupted first publication.
-	_, err := updateRecord(ctx, store, markerKey, func(document []byte) ([]byte, error) {
+	err := extendRecord(ctx, store, markerKey, func(document []byte) ([]byte, error) {
 		if len(document) > 0 {
 			return nil, nil
 		}
@@ -83,21 +91,45 @@ func (p Publication) Publish(ctx context.Context, store *records.Store, reportHo
 	if err != nil {
 		return Report{}, err
 	}
+	outdated, receipts, err := p.findOutdatedHosts(ctx, store, hosts, reportHost)
+	if err == nil {
+		err = p.saveReceipts(ctx, store, outdated, receipts)
+	}
+	if err != nil {
+		return Report{}, err
+	}
 	var writtenCount atomic.Int64
-	err = visitConcurrently(ctx, hosts, func(ctx context.Context, certificate issued.Certificate) error {
+	err = visitConcurrently(ctx, outdated, concurrency, func(ctx context.Context, host issued.Certificate) error {
 		defer reportHost()
-		hasWritten, err := updateRecord(ctx, store, hostupdate.FormatKey(certificate.Identity), func(document []byte) ([]byte, error) {
-			return p.mergeDocument(document, certificate)
-		})
+		hasWritten, err := p.updateHost(ctx, store, host, receipts)
 		if hasWritten {
 			writtenCount.Add(1)
 		}
 		return err
 	})
+	if err == nil {
+		err = p.saveReceipts(ctx, store, outdated, receipts)
+	}
 	if err != nil {
 		return Report{}, err
 	}
 	return Report{HostCount: len(hosts), WrittenCount: int(writtenCount.Load())}, nil
+}
+
+// updateHost adds a receipt unless the record keeps a later certificate, which may be revoked before the next publication.
+func (p Publication) updateHost(ctx context.Context, store *records.Store, host issued.Certificate, receipts *receiptSet) (hasWritten bool, err error) {
+	if host, err = p.loadCertificate(host); err != nil {
+		return false, err
+	}
+	key, deliveredSerial := hostupdate.FormatKey(host.Identity), ""
+	version, hasWritten, err := updateRecord(ctx, store, key, func(document []byte) (successor []byte, err error) {
+		successor, deliveredSerial, err = p.mergeDocument(document, host)
+		return successor, err
+	})
+	if err == nil && deliveredSerial == host.Serial {
+		receipts.add(getShard(key), p.computeReceipt(host, version))
+	}
+	return hasWritten, err
 }
 
 func (p Publication) getAuthorityKey() ed25519.PublicKey {
@@ -120,12 +152,13 @@ func parsePublished(document []byte, authorityKey ed25519.PublicKey) (published 
 }
 
 // mergeDocument returns the successor of a host's document, or nil if that has all that p delivers. A slower or restored
-// publisher therefore withdraws neither a renewal nor a key.
-func (p Publication) mergeDocument(document []byte, certificate issued.Certificate) ([]byte, error) {
+// publisher therefore withdraws neither a renewal nor a key. serial is that of the certificate in the resulting document.
+func (p Publication) mergeDocument(document []byte, certificate issued.Certificate) (successor []byte, serial string, err error) {
 	published, isSigned := parsePublished(document, p.getAuthorityKey())
 	// A breached client may have copied another host's document.
 	if !isSigned || hostupdate.FormatKey(published.certificate.Identity) != hostupdate.FormatKey(certificate.Identity) {
-		return hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey)
+		successor, err = hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey)
+		return successor, certificate.Serial, err
 	}
 	isRenewal := certificate.NotAfter.After(published.certificate.NotAfter) || !p.isRecipient(published.certificate)
 	if !isRenewal {
@@ -136,42 +169,57 @@ func (p Publication) mergeDocument(document []byte, certificate issued.Certifica
 	dropsKey := slices.ContainsFunc(published.keyIDs, func(id envelope.KeyID) bool { return !slices.Contains(keyIDs, id) })
 	switch {
 	case !addsKey && !isRenewal:
-		return nil, nil
+		return nil, certificate.Serial, nil
 	case dropsKey && !p.WithdrawsKeys:
-		return nil, fmt.Errorf("it has the value keys %v, and the secrets file had only %v at the start; "+
+		return nil, "", fmt.Errorf("it has the value keys %v, and the secrets file had only %v at the start; "+
 			"if the directory that added the others is lost, pass --withdraw-keys", published.keyIDs, keyIDs)
 	}
-	return hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey)
+	successor, err = hostupdate.Sign(certificate.PEM, p.secrets, p.signingKey)
+	return successor, certificate.Serial, err
+}
+
+// extendRecord is updateRecord for a document to which publications only add, so that it needs no fence if it is current.
+func extendRecord(ctx context.Context, store *records.Store, key string, getSuccessor func(document []byte) ([]byte, error)) error {
+	current, version, err := readDocument(ctx, store, key)
+	if err != nil {
+		return err
+	}
+	if document, err := getSuccessor(current); err != nil || (document == nil && !version.IsZero()) {
+		return err
+	}
+	_, _, err = updateRecord(ctx, store, key, getSuccessor)
+	return err
 }
 
 // updateRecord stores the result of getSuccessor unless that is nil, and calls it again if another write intervenes.
+// It returns the version that the record then has.
 func updateRecord(
 	ctx context.Context, store *records.Store, key string, getSuccessor func(document []byte) ([]byte, error),
-) (hasWritten bool, err error) {
+) (_ wire.Version, hasWritten bool, _ error) {
 	for {
 		storedKey := store.ResolveHostKey(key)
 		// An interrupted write could otherwise still replace the document that this call accepts.
 		if _, err := store.FenceRecord(ctx, storedKey); err != nil {
-			return false, fmt.Errorf("write %s: %w", key, err)
+			return wire.Version{}, false, fmt.Errorf("write %s: %w", key, err)
 		}
 		current, version, err := readDocument(ctx, store, key)
 		if err != nil {
-			return false, err
+			return version, false, err
 		}
 		document, err := getSuccessor(current)
 		if document == nil && version.IsZero() { // The document moves to its reserved record.
 			document = current
 		}
 		if err == nil && document == nil {
-			return false, nil
+			return version, false, nil
 		}
 		if err == nil {
-			_, err = store.Replace(ctx, version, envelope.Plaintext{Key: storedKey, Value: document})
+			version, err = store.Replace(ctx, version, envelope.Plaintext{Key: storedKey, Value: document})
 		}
 		if err == nil {
-			return true, nil
+			return version, true, nil
 		} else if !errors.Is(err, records.ErrConflict) {
-			return false, fmt.Errorf("write %s: %w", key, err)
+			return version, false, fmt.Errorf("write %s: %w", key, err)
 		}
 	}
 }
@@ -221,7 +269,7 @@ func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.K
 	if err != nil {
 		return err
 	}
-	return visitConcurrently(ctx, recipients, func(ctx context.Context, certificate issued.Certificate) error {
+	return visitConcurrently(ctx, recipients, concurrency, func(ctx context.Context, certificate issued.Certificate) error {
 		key := hostupdate.FormatKey(certificate.Identity)
 		document, _, err := readDocument(ctx, store, key)
 		published, _ := parsePublished(document, authority.PublicKey())
@@ -233,9 +281,9 @@ func CheckActivation(ctx context.Context, store *records.Store, keyID envelope.K
 }
 
 // visitConcurrently calls visit for each of items, and stops at the first error.
-func visitConcurrently[Item any](ctx context.Context, items []Item, visit func(context.Context, Item) error) error {
+func visitConcurrently[Item any](ctx context.Context, items []Item, limit int, visit func(context.Context, Item) error) error {
 	visits, visitsCtx := errgroup.WithContext(ctx)
-	visits.SetLimit(concurrency)
+	visits.SetLimit(limit)
 	for _, item := range items {
 		if visitsCtx.Err() != nil {
 			break

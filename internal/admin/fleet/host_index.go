@@ -27,6 +27,17 @@ type storedIndexShard struct {
 	RecordKeys []string `json:"record_keys"`
 }
 
+func getShard(recordKey string) int {
+	return int(crc32.ChecksumIEEE([]byte(recordKey)) % indexShardCount)
+}
+
+func listShards() (shards []int) {
+	for shard := range indexShardCount {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
 func formatIndexKey(shard int) string {
 	return fmt.Sprintf("%sindex-%d", envelope.HostKeyPrefix, shard)
 }
@@ -45,11 +56,11 @@ func addToIndex(ctx context.Context, store *records.Store, certificates []issued
 	keysByShard := map[int][]string{}
 	for _, certificate := range certificates {
 		key := hostupdate.FormatKey(certificate.Identity)
-		shard := int(crc32.ChecksumIEEE([]byte(key)) % indexShardCount)
+		shard := getShard(key)
 		keysByShard[shard] = append(keysByShard[shard], key)
 	}
-	return visitConcurrently(ctx, slices.Collect(maps.Keys(keysByShard)), func(ctx context.Context, shard int) error {
-		_, err := updateRecord(ctx, store, formatIndexKey(shard), func(document []byte) ([]byte, error) {
+	return visitConcurrently(ctx, slices.Collect(maps.Keys(keysByShard)), concurrency, func(ctx context.Context, shard int) error {
+		return extendRecord(ctx, store, formatIndexKey(shard), func(document []byte) ([]byte, error) {
 			listed := parseIndexShard(document, signingKey.Public().(ed25519.PublicKey))
 			keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, keysByShard[shard]))))
 			if len(keys) == len(listed) {
@@ -57,7 +68,6 @@ func addToIndex(ctx context.Context, store *records.Store, certificates []issued
 			}
 			return indexFormat.Sign(storedIndexShard{keys}, signingKey)
 		})
-		return err
 	})
 }
 
@@ -94,7 +104,7 @@ func addPublishedHosts(
 // visitDocuments reads keys concurrently, and calls visit for one document at a time.
 func visitDocuments(ctx context.Context, store *records.Store, keys []string, visit func(document []byte)) error {
 	var mutex sync.Mutex
-	return visitConcurrently(ctx, keys, func(ctx context.Context, key string) error {
+	return visitConcurrently(ctx, keys, concurrency, func(ctx context.Context, key string) error {
 		document, _, err := readDocument(ctx, store, key)
 		if err == nil {
 			mutex.Lock()

@@ -55,6 +55,20 @@ type Certificate struct {
 	pki.Identity
 	PublicKey ed25519.PublicKey `json:"-"`
 	PEM       []byte            `json:"-"`
+
+	unreadFileName string // set only by Index.ListIdentities
+}
+
+// Load reads and verifies the file of a result of Index.ListIdentities. It returns any other certificate unchanged.
+func (d Directory) Load(listed Certificate) (Certificate, error) {
+	if listed.unreadFileName == "" {
+		return listed, nil
+	}
+	certificate, err := d.readFile(listed.unreadFileName)
+	if err == nil && certificate.Serial != listed.Serial {
+		err = fmt.Errorf("%s has the serial number %s, expected %s", filepath.Join(d.Path, listed.unreadFileName), certificate.Serial, listed.Serial)
+	}
+	return certificate, err
 }
 
 // Parse verifies and decodes a certificate, which may have expired.

@@ -18,7 +18,7 @@ import (
 )
 
 // bucketName has the index's format version. Another version's bucket is ignored.
-var bucketName = []byte("certificates/2")
+var bucketName = []byte("certificates/3")
 
 // errDamagedIndex means that the index cannot be used, and may be replaced.
 var errDamagedIndex = errors.New("the index of the issued certificates is unusable")

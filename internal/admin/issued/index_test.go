@@ -218,3 +218,27 @@ func TestFlippedBitInTheIndexHidesNoCertificate(t *testing.T) {
 		f.expectIndexOfFiles()
 	}
 }
+
+func TestListedIdentitiesAreThoseOfTheFiles(t *testing.T) {
+	f := newFixture(t)
+	f.check(f.Add(f.signCertificate("ward-1", "north")))
+	f.check(f.Add(f.signCertificate("ward-2", "")))
+	f.copyCertificate(f.signCertificate("ward-3", "south"), "client.crt")
+	expected, err := f.ReadAll()
+	f.check(err)
+	var listed []Certificate
+	f.check(f.Query(func(index *Index) error {
+		listed = index.ListIdentities()
+		return nil
+	}))
+	if len(listed) != len(expected) {
+		t.Fatalf("the index lists %d certificates, expected %d", len(listed), len(expected))
+	}
+	for index, certificate := range listed {
+		loaded, err := f.Load(certificate)
+		f.check(err)
+		if certificate.Identity != expected[index].Identity || !slices.Equal(loaded.PEM, expected[index].PEM) {
+			t.Errorf("the index has %+v, expected %+v and its file", certificate.Identity, expected[index].Identity)
+		}
+	}
+}

@@ -1,8 +1,11 @@
 package issued
 
 import (
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -37,14 +40,28 @@ type Index struct {
 
 // Entry is what the index has about one certificate. It is not verified.
 type Entry struct {
-	ID, Site, Serial string
-	KeyHash          pki.KeyHash
+	pki.Identity
 
 	fileName string
 }
 
 func newEntry(fileName string, certificate Certificate) Entry {
-	return Entry{certificate.ID, certificate.Site, certificate.Serial, certificate.KeyHash, fileName}
+	return Entry{certificate.Identity, fileName}
+}
+
+func formatTime(at time.Time) string {
+	if at.IsZero() {
+		return ""
+	}
+	return strconv.FormatInt(at.Unix(), 10) // A certificate's times are whole seconds.
+}
+
+func parseTime(text string) time.Time {
+	seconds, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return time.Time{}
+	}
+	return time.Unix(seconds, 0).UTC()
 }
 
 func (e Entry) listSearchTerms() []string {
@@ -52,17 +69,41 @@ func (e Entry) listSearchTerms() []string {
 }
 
 func (e Entry) listRecords() []record {
-	records := []record{{filePrefix + e.fileName, strings.Join([]string{e.ID, e.Site, e.Serial, string(e.KeyHash[:])}, separator)}}
+	fields := []string{
+		e.ID, e.Site, e.Serial, strconv.Itoa(int(e.Role)), formatTime(e.NotBefore), formatTime(e.NotAfter), formatTime(e.PostdatedTo), string(e.KeyHash[:]),
+	}
+	records := []record{{filePrefix + e.fileName, strings.Join(fields, separator)}}
 	for _, term := range e.listSearchTerms() {
 		records = append(records, record{key: term + separator + e.fileName})
 	}
 	return records
 }
 
-// getEntry decodes the first result of listRecords. Like bbolt, it panics if the index is damaged.
+// decodeEntry decodes the first result of listRecords. Like bbolt, it panics if the index is damaged.
+func decodeEntry(fileName, value string) Entry {
+	fields := strings.SplitN(value, separator, 8)
+	role, _ := strconv.Atoi(fields[3]) // The record's checksum has passed.
+	return Entry{fileName: fileName, Identity: pki.Identity{
+		ID: fields[0], Site: fields[1], Serial: fields[2], Role: pki.Role(role), NotBefore: parseTime(fields[4]),
+		NotAfter: parseTime(fields[5]), PostdatedTo: parseTime(fields[6]), KeyHash: pki.KeyHash([]byte(fields[7])),
+	}}
+}
+
 func (x *Index) getEntry(fileName string) Entry {
-	fields := strings.SplitN(x.getValue(filePrefix+fileName), separator, 4)
-	return Entry{fields[0], fields[1], fields[2], pki.KeyHash([]byte(fields[3])), fileName}
+	return decodeEntry(fileName, x.getValue(filePrefix+fileName))
+}
+
+// ListIdentities returns every certificate without reading its file. Only Directory.Load sets PublicKey and PEM.
+func (x *Index) ListIdentities() []Certificate {
+	certificates := slices.Collect(maps.Values(x.unindexed))
+	for found := range x.iterateRecords(filePrefix) {
+		if fileName, isEntry := strings.CutPrefix(found.key, filePrefix); isEntry {
+			certificates = append(certificates, Certificate{Identity: decodeEntry(fileName, found.value).Identity, unreadFileName: fileName})
+		} else if found.key > filePrefix {
+			break
+		}
+	}
+	return certificates
 }
 
 func (x *Index) readUnindexedFiles() error {

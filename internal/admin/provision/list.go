@@ -2,7 +2,10 @@ package provision
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/issued"
@@ -13,6 +16,24 @@ import (
 func (i *Issuer) ListCertificates() ([]Certificate, error) {
 	stored, err := i.issued.ReadAll()
 	return i.describeCertificates(stored), err
+}
+
+// listIdentities is ListCertificates from the index. Its results need LoadCertificate for their PublicKey and PEM.
+func (i *Issuer) listIdentities() ([]Certificate, error) {
+	var stored []issued.Certificate
+	err := i.issued.Query(func(index *issued.Index) error {
+		stored = index.ListIdentities()
+		return nil
+	})
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) { // A monitor may have only read access.
+		return i.ListCertificates()
+	}
+	return i.describeCertificates(stored), err
+}
+
+// LoadCertificate completes a result of ListRecipients or ListExpiring from its file.
+func (i *Issuer) LoadCertificate(listed issued.Certificate) (issued.Certificate, error) {
+	return i.issued.Load(listed)
 }
 
 // findCertificates is ListCertificates for the entries that find returns, and all others with the same keys.
@@ -55,6 +76,7 @@ func findBySites(index *issued.Index, isSelected func(site string) bool) (entrie
 
 // describeCertificates orders stored, which has all or none of each key's certificates, and adds their states.
 func (i *Issuer) describeCertificates(stored []issued.Certificate) (certificates []Certificate) {
+	certificates = slices.Grow(certificates, len(stored))
 	for _, certificate := range stored {
 		certificates = append(certificates, Certificate{Certificate: certificate, IsRevoked: i.store.IsRevoked(certificate.Identity)})
 	}
@@ -68,12 +90,13 @@ func (i *Issuer) describeCertificates(stored []issued.Certificate) (certificates
 // markRenewed sets IsRenewed. Certificates of one ID with different keys may be on different hosts, so neither renews the other.
 func markRenewed(sorted []Certificate) {
 	type holder struct {
-		id, publicKey string
-		role          pki.Role
+		id      string
+		keyHash pki.KeyHash
+		role    pki.Role
 	}
 	hasLater := map[holder]bool{}
 	for index, certificate := range slices.Backward(sorted) {
-		key := holder{certificate.ID, string(certificate.PublicKey), certificate.Role}
+		key := holder{certificate.ID, certificate.KeyHash, certificate.Role}
 		sorted[index].IsRenewed, hasLater[key] = hasLater[key], true
 	}
 }
@@ -97,7 +120,7 @@ func selectCurrent(certificates []Certificate) []Certificate {
 // ListExpiring returns the certificates that are not revoked and expire within pki.ExpiryWarningPeriod of now. The issuer
 // cannot know whether a renewal reached its host, so a renewed certificate stays listed until that period after its expiry.
 func (i *Issuer) ListExpiring(now time.Time) ([]Certificate, error) {
-	certificates, err := i.ListCertificates()
+	certificates, err := i.listIdentities()
 	return slices.DeleteFunc(certificates, func(c Certificate) bool {
 		return c.IsRevoked || !c.ExpiresSoon(now) || c.IsRenewed && now.Sub(c.NotAfter) > pki.ExpiryWarningPeriod
 	}), err

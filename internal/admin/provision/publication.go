@@ -26,11 +26,11 @@ func (i *Issuer) PreparePublication(ctx context.Context) (*envelope.Secrets, []i
 	return secrets, recipients, err
 }
 
-// ListRecipients returns the certificate of each client that a publication must reach.
+// ListRecipients returns the certificate of each client that a publication must reach. It reads no file; see LoadCertificate.
 func (i *Issuer) ListRecipients() ([]issued.Certificate, error) {
 	var recipients []issued.Certificate
-	current, err := i.ListCurrent()
-	for _, certificate := range current {
+	certificates, err := i.listIdentities()
+	for _, certificate := range selectCurrent(certificates) {
 		if i.IsRecipient(certificate.Certificate) {
 			recipients = append(recipients, certificate.Certificate)
 		}

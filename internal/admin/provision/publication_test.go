@@ -250,3 +250,14 @@ func TestKeyActivationNeedsAPublicationAfterARecovery(t *testing.T) {
 	c.runCommand(0, "fleet", "publish")
 	c.runCommand(0, "key", "activate", keyID)
 }
+
+func TestPublicationWritesOnlyRenewedHosts(t *testing.T) {
+	c := startCluster(t)
+	c.createWorkstation("ward-1")
+	c.createExpiringWorkstation("ward-2")
+	c.runCommand(0, "fleet", "publish")
+	c.runCommand(0, "cert", "renew", "--expiring", "--dir", "renewed")
+	c.expectText(c.runCommand(0, "fleet", "publish"), "Published to 4 hosts. Records written: 1.")
+	c.runCommand(0, "cert", "revoke", "ward-1")
+	c.expectText(c.runCommand(0, "fleet", "publish"), "Published to 3 hosts. Records written: 0.")
+}
