@@ -25,9 +25,9 @@ type Changes = records.Changes
 // If changes may be missing, it returns the page together with ErrIncomplete. The caller must then read all its records
 // again, and continue with that page's cursor. After ErrCursorExpired or ErrInvalidCursor, it must start with no cursor.
 func (c *Client) Changes(ctx context.Context, request ChangesRequest) (Changes, error) {
-	keys, err := chart.ListSelectedKeys(request.PatientIDs)
+	converted, err := chart.NewChangesRequest(request.Cursor, request.PatientIDs)
 	if err != nil {
 		return Changes{}, err
 	}
-	return c.records.ReadChanges(ctx, request.Cursor, keys)
+	return c.records.ReadChanges(ctx, converted)
 }

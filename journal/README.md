@@ -100,6 +100,8 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Ordering a directory that no entry names](directory-order.md)
 - [Servers keep traces of the writes that they miss](missed-writes.md)
 - [The divided archive](divided-archive.md)
+- [The change feed](change-feed.md)
+- [A publication skips a host by its receipt](fleet-receipts.md)
 - [No failure of an archive ends repair](archive-failures.md)
 
 ## Membership and security

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,7 @@ const changeAuditConcurrency = 256
 
 // serveChanges returns only keys that the token may read, and audits each.
 func (h *handler) serveChanges(c *call, _ string) *problem {
-	cursor, selectedKeys, refusal := h.parseChangesQuery(c)
+	request, refusal := h.parseChangesQuery(c)
 	if refusal != nil {
 		return refusal
 	}
@@ -31,7 +32,7 @@ func (h *handler) serveChanges(c *call, _ string) *problem {
 	defer memory.reservation.Release()
 	var changes records.Changes
 	callStore := func(ctx context.Context, _ time.Duration, _ *records.MemoryLimit) (err error) {
-		if changes, err = h.store.ReadChanges(ctx, cursor, selectedKeys); errors.Is(err, maskstore.ErrIncomplete) {
+		if changes, err = h.store.ReadChanges(ctx, request); errors.Is(err, maskstore.ErrIncomplete) {
 			return nil
 		}
 		return err
@@ -55,31 +56,28 @@ func (h *handler) serveChanges(c *call, _ string) *problem {
 }
 
 // parseChangesQuery refuses a patient of whom the token may read no list, because that chart would seem never to change.
-func (h *handler) parseChangesQuery(c *call) (cursor string, selectedKeys []string, refusal *problem) {
+func (h *handler) parseChangesQuery(c *call) (request records.ChangesRequest, refusal *problem) {
 	parameters, err := url.ParseQuery(c.request.URL.RawQuery)
 	cursors, patientIDs := parameters["cursor"], parameters["patient"]
 	parameters.Del("cursor")
 	parameters.Del("patient")
 	// An empty cursor is usually an unset variable, and would skip changes without notice.
 	if err != nil || len(parameters) > 0 || len(cursors) > 1 || slices.Contains(cursors, "") {
-		return "", nil, problemInvalidRequest.withDetail("expected only the parameters cursor, at most once and not empty, and patient")
+		return request, problemInvalidRequest.withDetail("expected only the parameters cursor, at most once and not empty, and patient")
 	}
-	if len(cursors) > 0 {
-		cursor = cursors[0]
+	if request, err = chart.NewChangesRequest(strings.Join(cursors, ""), patientIDs); err != nil {
+		return request, convertError(err)
 	}
-	if selectedKeys, err = chart.ListSelectedKeys(patientIDs); err != nil {
-		return "", nil, convertError(err)
-	}
-	for chartKeys := range slices.Chunk(selectedKeys, len(chart.ResourceTypes)) {
+	for chartKeys := range slices.Chunk(request.SelectedKeys, len(chart.ResourceTypes)) {
 		readableKeys, refusal := h.selectReadableKeys(c, chartKeys)
 		if refusal == nil && len(readableKeys) == 0 {
 			refusal = h.authorizeKey(c, operationChanges, chartKeys[0])
 		}
 		if refusal != nil {
-			return "", nil, refusal
+			return request, refusal
 		}
 	}
-	return cursor, selectedKeys, nil
+	return request, nil
 }
 
 func (h *handler) selectReadableKeys(c *call, keys []string) ([]string, *problem) {

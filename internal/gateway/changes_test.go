@@ -15,7 +15,8 @@ import (
 )
 
 // ReadChanges reports every key of scopeTestKeys as changed, unless the cursor names another outcome.
-func (s *memoryStore) ReadChanges(_ context.Context, cursor string, selectedKeys []string) (records.Changes, error) {
+func (s *memoryStore) ReadChanges(_ context.Context, request records.ChangesRequest) (records.Changes, error) {
+	cursor, selectedKeys := request.Cursor, request.SelectedKeys
 	changes := records.Changes{Cursor: "next", Keys: slices.DeleteFunc(slices.Clone(scopeTestKeys), func(key string) bool {
 		return len(selectedKeys) > 0 && !slices.Contains(selectedKeys, key)
 	})}

@@ -402,7 +402,6 @@ paths:
               schema: {type: string, format: binary}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/IncompleteList"}
-        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/changes:

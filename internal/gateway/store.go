@@ -16,7 +16,7 @@ type recordStore interface {
 	ReadHistory(ctx context.Context, request records.HistoryRequest, limit *records.MemoryLimit) (records.History, error)
 	ReadArchivedVersion(ctx context.Context, key string, version maskstore.Version, limit *records.MemoryLimit) (records.Record, error)
 	ReadLastKnown(ctx context.Context, key string, limit *records.MemoryLimit) (records.Record, records.Freshness, error)
-	ReadChanges(ctx context.Context, cursor string, selectedKeys []string) (records.Changes, error)
+	ReadChanges(ctx context.Context, request records.ChangesRequest) (records.Changes, error)
 	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
 	GetGroupSize() int
 }

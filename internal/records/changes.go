@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,25 +57,34 @@ func NewChangesReport(changes Changes) ChangesReport {
 	return ChangesReport{len(changes.Gaps) == 0, changes}
 }
 
-// ReadChanges returns the page after cursor, or only a cursor for the present if that is empty. Unless selectedKeys
-// is empty, it returns only those. A page with gaps comes together with ErrIncomplete.
+// ChangesRequest selects one page of the change feed.
+type ChangesRequest struct {
+	// Cursor is empty for a page that has only a cursor for the present.
+	Cursor string
+	// SelectedKeys, unless empty, are the only keys to return.
+	SelectedKeys []string
+	// ListChartKeys returns the keys that are known from a patient's ID.
+	ListChartKeys func(patientID string) ([]string, error)
+}
+
+// ReadChanges returns a page with gaps together with ErrIncomplete.
 // It holds at most one value above wire.MaxSmallValueBytes at a time.
-func (s *Store) ReadChanges(ctx context.Context, cursorText string, selectedKeys []string) (Changes, error) {
+func (s *Store) ReadChanges(ctx context.Context, request ChangesRequest) (Changes, error) {
 	ctx, cancel := applyHistoryTimeout(ctx)
 	defer cancel()
 	cursor := history.ChangeCursor{ClusterID: s.coordinator.Map().ClusterID}
-	if cursorText != "" {
+	if request.Cursor != "" {
 		var err error
-		if cursor, err = history.ParseChangeCursor(cursorText, cursor.ClusterID); err != nil {
+		if cursor, err = history.ParseChangeCursor(request.Cursor, cursor.ClusterID); err != nil {
 			return Changes{}, err
 		}
 	}
 	keysByID, ranges, pageSize := map[wire.RecordID]string{}, wire.AllRecordRanges, unfilteredPageSize
-	if len(selectedKeys) > 0 {
+	if len(request.SelectedKeys) > 0 {
 		ranges = wire.RecordRanges{}
 		pageSize = filteredPageSize
 	}
-	for _, key := range selectedKeys {
+	for _, key := range request.SelectedKeys {
 		id := s.keyring.GetRecordID(key)
 		keysByID[id] = key
 		ranges.Add(id.GetRange())
@@ -89,8 +99,9 @@ func (s *Store) ReadChanges(ctx context.Context, cursorText string, selectedKeys
 	}
 	ids := append(batch.Records, cursor.Pending...)
 	var found changedKeys
-	if len(selectedKeys) == 0 {
+	if len(request.SelectedKeys) == 0 {
 		found = readChangedKeys(ctx, ids, s.readKey)
+		s.findErasedKeys(ctx, &found, request.ListChartKeys)
 	} else {
 		found = selectChangedKeys(ids, keysByID)
 	}
@@ -103,13 +114,51 @@ func (s *Store) readKey(ctx context.Context, id wire.RecordID, limit *MemoryLimi
 	switch {
 	case err != nil || record.Version.IsZero():
 		return "", err
+	case record.IsErased():
+		return "", errKeyErased
 	case s.keyring.GetRecordID(record.Key) != id: // A settlement as absent has no key, and a breached client can state any.
 		return "", errKeyless
 	}
 	return record.Key, nil
 }
 
-var errKeyless = errors.New("the record's version does not have its key")
+var (
+	errKeyless   = errors.New("the record's version does not have its key")
+	errKeyErased = fmt.Errorf("%w: it is a signed tombstone", errKeyless)
+)
+
+// findErasedKeys derives the keys of signed tombstones from the list of erasures, the latest erasures first.
+func (s *Store) findErasedKeys(ctx context.Context, found *changedKeys, listChartKeys func(string) ([]string, error)) {
+	erased := maps.Clone(found.failures)
+	maps.DeleteFunc(erased, func(_ wire.RecordID, err error) bool { return !errors.Is(err, errKeyErased) })
+	if len(erased) == 0 {
+		return
+	}
+	list, err := s.readErasures(ctx, nil)
+	if err != nil {
+		for id := range erased {
+			found.failures[id] = err
+		}
+		return
+	}
+	matchKeys := func(keys []string) {
+		for _, key := range keys {
+			if id := s.keyring.GetRecordID(key); erased[id] != nil {
+				found.keys = append(found.keys, key)
+				delete(erased, id)
+				delete(found.failures, id)
+			}
+		}
+	}
+	matchKeys(slices.Collect(maps.Keys(list.Keys)))
+	patientIDs := slices.SortedFunc(maps.Keys(list.Patients), func(a, b string) int {
+		return cmp.Compare(list.Patients[b].StartedAt, list.Patients[a].StartedAt)
+	})
+	for index := 0; index < len(patientIDs) && len(erased) > 0; index++ {
+		keys, _ := listChartKeys(patientIDs[index]) // An invalid ID has no lists.
+		matchKeys(keys)
+	}
+}
 
 // changedKeys is what is known about the keys of a page's records.
 type changedKeys struct {

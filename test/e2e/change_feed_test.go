@@ -190,6 +190,19 @@ func TestChangeFeedThroughTheCommandAndTheExample(t *testing.T) {
 		})
 	}
 
+	// A signed tombstone has no key. The wait lets the feed pass all earlier changes of these records.
+	calledAt := time.Now()
+	waitUntil(t, "the feed is complete", func() bool {
+		pages := strings.Fields(cli.requireExit(0, append(allArguments, "--json")...).stdout)
+		return decodeOutput[maskstore.Changes](t, result{stdout: pages[len(pages)-1]}).CompleteUntil.After(calledAt)
+	})
+	commandLine{t, f.cluster.AdminConfigPath()}.requireExit(0, "erase", "--patient", "70", "--key", "large", "--yes")
+	var erasedKeys []string
+	waitUntil(t, "the feed lists the erased records", func() bool {
+		erasedKeys = append(erasedKeys, strings.Fields(cli.requireExit(0, allArguments...).stdout)...)
+		return slices.Contains(erasedKeys, "large") && slices.Contains(erasedKeys, "Patient/70/Condition")
+	})
+
 	for _, text := range []string{"", "damaged"} {
 		requireNoError(t, os.WriteFile(allArguments[2], []byte(text), 0o600))
 		requireSubstrings(t, cli.requireExit(1, allArguments...).stderr, "cursor is not one of this cluster")

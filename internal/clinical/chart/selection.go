@@ -9,17 +9,19 @@ import (
 // MaxSelectedCount is the number of charts that one request of the change feed can select.
 const MaxSelectedCount = 1000
 
-// ListSelectedKeys returns the results of ListKeys for all patientIDs. An error wraps records.ErrInvalidKey.
-func ListSelectedKeys(patientIDs []string) (keys []string, err error) {
+// NewChangesRequest selects the lists of the charts with patientIDs, or all records if there is none.
+// An error wraps records.ErrInvalidKey.
+func NewChangesRequest(cursor string, patientIDs []string) (records.ChangesRequest, error) {
+	request := records.ChangesRequest{Cursor: cursor, ListChartKeys: ListKeys}
 	if len(patientIDs) > MaxSelectedCount {
-		return nil, fmt.Errorf("%w: got %d patient IDs, expected at most %d", records.ErrInvalidKey, len(patientIDs), MaxSelectedCount)
+		return request, fmt.Errorf("%w: got %d patient IDs, expected at most %d", records.ErrInvalidKey, len(patientIDs), MaxSelectedCount)
 	}
 	for _, patientID := range patientIDs {
-		chartKeys, err := ListKeys(patientID)
+		keys, err := ListKeys(patientID)
 		if err != nil {
-			return nil, err
+			return request, err
 		}
-		keys = append(keys, chartKeys...)
+		request.SelectedKeys = append(request.SelectedKeys, keys...)
 	}
-	return keys, nil
+	return request, nil
 }

@@ -188,6 +188,7 @@ func (a *Archive) Run(ctx context.Context) {
 		statistics = a.logWarnings(statistics)
 		return nil
 	})
+	startTask(func() { a.checkReleasedRangesDaily(ctx) })
 	for range fetchConcurrency {
 		startTask(func() { a.runFetches(ctx) })
 	}

@@ -29,7 +29,7 @@ const (
 	clientReadTable    = 'q' // see read_log.go
 	recordReadTable    = 'r'
 	deferredFetchTable = 'p' // record, ETag -> deferredFetch
-	commitTable        = 't' // time, record, ETag -> an epoch that had begun before the Commit
+	commitTable        = 't' // time, record, ETag -> an epoch that had begun before the Commit; see also readCommitBytes
 	valueTable         = 'v' // record, ETag -> envelope
 	activityTable      = 'x' // see activity_index.go
 

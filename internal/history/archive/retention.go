@@ -60,10 +60,11 @@ func (d database) deleteExpiredVersions(ctx context.Context, cutoff time.Time, r
 		key := bytes.Clone(commits.Key())
 		id := decodeVersionKey(key[len(end)-1:])
 		mayBeDropped := decodeCommitEpoch(commits.Value()) < d.getGeneration(id.record)
+		isFromRead := len(commits.Value()) == readCommitBytes
 		expiries.Go(func() error {
 			if stored, err := d.readKey(encodeFactKey(id, factStored)); err != nil {
 				return err
-			} else if stored == nil { // Any client can send a Commit of any version.
+			} else if stored == nil && !isFromRead { // Any client can send a Commit of any version.
 				return errors.Join(d.Delete(encodeFactKey(id, factCommitted), pebble.NoSync), d.Delete(key, pebble.NoSync))
 			}
 			if mayBeDropped {
