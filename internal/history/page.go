@@ -73,6 +73,8 @@ type Page struct {
 	Covered []Interval `json:"covered"`
 	// IsCurrent says that the last period ends after the arrival of the Query.
 	IsCurrent bool `json:"is_current"`
+	// SharedSince, unless zero, is a time from which the archives that share the records should cover this one.
+	SharedSince time.Time `json:"shared_since,omitzero"`
 	// ErasureDigest identifies the erasures that the archive had applied before it read Entries.
 	ErasureDigest wire.RecordID `json:"erasure_digest,omitzero"`
 }
@@ -95,6 +97,9 @@ func MergePages(pages []Page) (merged Page) {
 		}
 		covered = append(covered, page.Covered...)
 		merged.IsCurrent = merged.IsCurrent || page.IsCurrent
+		if merged.SharedSince.IsZero() || (!page.SharedSince.IsZero() && page.SharedSince.Before(merged.SharedSince)) {
+			merged.SharedSince = page.SharedSince
+		}
 	}
 	maps.DeleteFunc(entries, func(etag wire.Version, _ Entry) bool { return etag.Less(lowest) })
 	merged.Entries = slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return b.ETag.Compare(a.ETag) })
@@ -134,9 +139,17 @@ func JoinIntervals(intervals []Interval) (joined []Interval) {
 	return joined
 }
 
-// FindGaps returns the start of the first covered period, and the later periods until now that are not covered.
+// maxStartSpread is how much later than another an archive may start, or expire versions, without causing a gap.
+const maxStartSpread = 10 * time.Minute
+
+// FindGaps returns the start of the archives' knowledge, and the later periods until now that are not covered.
 func (p Page) FindGaps() (since time.Time, gaps []Interval) {
 	var coveredUntil time.Time
+	if !p.SharedSince.IsZero() && len(p.Covered) > 0 && p.Covered[0].From.Sub(p.SharedSince) > maxStartSpread {
+		// The archives that had the record before are lost or silent.
+		since = p.SharedSince
+		coveredUntil = since
+	}
 	for _, period := range p.Covered {
 		if since.IsZero() {
 			since = period.From

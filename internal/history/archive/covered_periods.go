@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -22,23 +23,27 @@ type missingPeriod struct {
 }
 
 func (o outage) hasPartition(partition uint32) bool {
-	return o.Partitions == nil || o.Partitions.Bit(int(partition)) == 1
+	return partition == allPartitions || o.Partitions == nil || o.Partitions.Bit(int(partition)) == 1
 }
 
+// allPartitions selects the outages of every partition.
+const allPartitions = math.MaxUint32
+
 // listMissingPeriods omits those that have ended before since. The periods of one journal are adjacent.
-func (c *coverage) listMissingPeriods(since, now time.Time) (periods []missingPeriod) {
+func (c *coverage) listMissingPeriods(partition uint32, since, now time.Time) (periods []missingPeriod) {
 	journalIndex := 0
 	addOutages := func(name string) {
 		for _, o := range c.outages[name] {
-			if !o.To.Before(since) {
+			if !o.To.Before(since) && o.hasPartition(partition) {
 				periods = append(periods, missingPeriod{o, journalIndex, name == restartOutage || name == omittedReadsOutage})
 			}
 		}
 		journalIndex++
 	}
 	for serverID, s := range c.sources {
-		unread := outage{s.getReadTime(), now.Add(ackSpread), s.partitions}
-		periods = append(periods, missingPeriod{outage: unread, journalIndex: journalIndex})
+		if unread := (outage{s.getReadTime(), now.Add(ackSpread), s.partitions}); unread.hasPartition(partition) {
+			periods = append(periods, missingPeriod{outage: unread, journalIndex: journalIndex})
+		}
 		addOutages(serverID)
 	}
 	for name := range c.outages {
@@ -94,8 +99,8 @@ type coverageSnapshot struct {
 	now      time.Time
 }
 
-// takeSnapshot returns a snapshot that may cover nothing before since.
-func (c *coverage) takeSnapshot(since, now time.Time) *coverageSnapshot {
+// takeSnapshot returns a snapshot that is valid only for partition, and may cover nothing before since.
+func (c *coverage) takeSnapshot(partition uint32, since, now time.Time) *coverageSnapshot {
 	s := &coverageSnapshot{now: now, coverage: coverage{
 		since: c.since, clusterMap: c.clusterMap, skews: slices.Clone(c.skews),
 		exclusions: slices.Clone(c.exclusions), unconfirmedReadsSince: c.unconfirmedReadsSince,
@@ -103,7 +108,7 @@ func (c *coverage) takeSnapshot(since, now time.Time) *coverageSnapshot {
 	if len(c.skews) == 0 { // A skew can widen an earlier gap beyond since.
 		s.since = selectLater(c.since, since)
 	}
-	s.missing = c.listMissingPeriods(s.since, now)
+	s.missing = c.listMissingPeriods(partition, s.since, now)
 	return s
 }
 
@@ -167,6 +172,14 @@ func (s *coverageSnapshot) subtractPeriod(covered []history.Interval, from, to t
 		outside = append(outside, history.Interval{From: to, To: s.now.Add(day)})
 	}
 	return history.IntersectIntervals(covered, outside)
+}
+
+// findSharedSince returns the start of the archive's knowledge if other archives have had the range since, or else zero.
+func (s *coverageSnapshot) findSharedSince(rangeIndex int) time.Time {
+	if slices.ContainsFunc(s.exclusions, func(e exclusion) bool { return e.Ranges.Contains(rangeIndex) }) {
+		return s.since
+	}
+	return time.Time{}
 }
 
 // restrictToRange returns the part of a partition's covered periods that holds for its records in one range.

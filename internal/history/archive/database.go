@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,7 +39,7 @@ const (
 	etagBytes       = 4*8 + 32
 	versionKeyBytes = 1 + len(wire.RecordID{}) + etagBytes
 
-	memTableBytes = 32 << 20
+	memTableBytes = 64 << 20
 
 	// maxPageBytes ends a page once its values have this size.
 	maxPageBytes = 1 << 20
@@ -74,6 +75,9 @@ func openDatabase(
 	// Writes far outnumber reads, and neither ciphertext nor hashes compress.
 	options.L0CompactionThreshold = 16
 	options.L0StopWritesThreshold = 48
+	options.LBaseMaxBytes = 8 * memTableBytes
+	options.TargetFileSizes[0] = 8 << 20
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) }
 	options.Levels[0].BlockSize = 32 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -45,13 +45,17 @@ func getEmulatedRecordID(keyIndex uint32) (record wire.RecordID) {
 	return record
 }
 
-func formatEmulatedClientID(number uint64) string {
-	id := []byte("ward-000000")
-	for index, rest := len(id)-1, number%emulatedClientCount; rest > 0; index, rest = index-1, rest/10 {
-		id[index] += byte(rest % 10)
+const emulatedClientIDBytes = len("ward-000000")
+
+func appendEmulatedClientID(text []byte, number uint64) []byte {
+	text = append(text, "ward-000000"...)
+	for index, rest := len(text)-1, number%emulatedClientCount; rest > 0; index, rest = index-1, rest/10 {
+		text[index] += byte(rest % 10)
 	}
-	return string(id)
+	return text
 }
+
+func formatEmulatedClientID(number uint64) string { return string(appendEmulatedClientID(nil, number)) }
 
 type emulatedEntry struct {
 	operationIndex, keyIndex uint32
@@ -74,7 +78,6 @@ type emulatedCluster struct {
 	servers    [emulatedServerCount]emulatedServer
 	values     [emulatedValueCount][]byte
 	digests    [emulatedValueCount][32]byte
-	clientIDs  []string
 	pages      sync.Pool // of *wire.JournalPage
 	// editedKeys and replacedAt have, for each edit, its key and the index of the operation that has replaced it.
 	editedKeys []uint32
@@ -103,9 +106,6 @@ func newEmulatedCluster(b *testing.B, rate float64, duration time.Duration) *emu
 		c.values[index] = make([]byte, emulatedValueBytes)
 		_, _ = random.Read(c.values[index]) // It never fails.
 		c.digests[index] = sha256.Sum256(c.values[index])
-	}
-	for number := range uint64(emulatedClientCount) {
-		c.clientIDs = append(c.clientIDs, formatEmulatedClientID(number))
 	}
 	return c
 }
@@ -162,23 +162,28 @@ func (c *emulatedCluster) readPage(s *emulatedServer, request *wire.Request, pag
 	entries := s.entries[offset-s.firstOffset:]
 	s.mutex.Unlock()
 	*page = wire.JournalPage{Start: wire.JournalCursor{JournalID: 1, Offset: offset}, Entries: page.Entries[:0]}
+	clientIDs := make([]byte, 0, min(len(entries), wire.MaxJournalEntryCount)*emulatedClientIDBytes)
 	for _, next := range entries {
 		if page.HasMore = len(page.Entries) == wire.MaxJournalEntryCount; page.HasMore {
-			return
+			break
 		}
 		if !request.Follow.Ranges.Contains(int(next.rangeIndex)) {
 			page.SkippedCount++
 			continue
 		}
 		entry := wire.JournalEntry{Event: next.event, Record: getEmulatedRecordID(next.keyIndex)}
-		if next.event != wire.EventCommit {
-			entry.ClientID = c.clientIDs[mixBits(uint64(next.operationIndex)<<32)%emulatedClientCount]
-		}
+		clientIDs = appendEmulatedClientID(clientIDs, mixBits(uint64(next.operationIndex)<<32))
 		if next.event != wire.EventRead {
 			entry.UnixNano = uint64(c.getTime(next.operationIndex).UnixNano())
 			entry.Version = c.getVersion(next.operationIndex)
 		}
 		page.Entries = append(page.Entries, entry)
+	}
+	text := string(clientIDs)
+	for index := range page.Entries {
+		if entry := &page.Entries[index]; entry.Event != wire.EventCommit {
+			entry.ClientID = text[index*emulatedClientIDBytes:][:emulatedClientIDBytes]
+		}
 	}
 }
 

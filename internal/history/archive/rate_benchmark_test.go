@@ -132,14 +132,15 @@ func BenchmarkFollow(b *testing.B) {
 				}
 			}
 			operationCount := float64(test.rate) * loadTime.Seconds()
-			b.ReportMetric(float64((getProcessCPUTime(b)-initialCPUTime).Microseconds())/operationCount, "CPU-µs/operation")
+			cpuTime := (getProcessCPUTime(b) - initialCPUTime) / time.Duration(operationCount)
+			b.ReportMetric(cpuTime.Seconds()*1e6, "CPU-µs/operation")
 			b.ReportMetric(maxLag.Seconds(), "max-lag-s")
 			metrics := archives[0].database.Metrics()
 			b.ReportMetric(float64(metrics.DiskSpaceUsage())/operationCount, "stored-B/operation")
 			b.ReportMetric(float64(metrics.Total().TableBytesFlushed+metrics.Total().TableBytesCompacted)/operationCount, "written-B/operation")
 			c.checkValues(b, archives, min(test.archiveCount, 2))
 			if maxLag > maxBenchmarkLag {
-				b.Errorf("the lag has reached %v, expected at most %v", maxLag, maxBenchmarkLag)
+				b.Errorf("the lag has reached %v, expected at most %v; an operation has taken %v", maxLag, maxBenchmarkLag, cpuTime)
 			}
 		})
 	}

@@ -33,6 +33,7 @@ func (a *Archive) Query(ctx context.Context, callerID string, query history.Quer
 	query.Limit = min(query.Limit, maxPageEntryCount)
 	page, err := a.database.readPage(query)
 	page.Covered = covered
+	page.SharedSince = a.takeRecordSnapshot(query.Record).findSharedSince(query.Record.GetRange())
 	page.IsCurrent = history.EndsAfter(covered, calledAt)
 	// After a crash, the journals supply the facts again, but the servers may no longer have the values.
 	return page, errors.Join(err, a.flushValues(query.Record))
@@ -42,7 +43,13 @@ func (a *Archive) takeSnapshot(since time.Time) *coverageSnapshot {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.updateMapLocked()
-	return a.coverage.takeSnapshot(since, a.getTime())
+	return a.coverage.takeSnapshot(allPartitions, since, a.getTime())
+}
+
+func (a *Archive) takeRecordSnapshot(record wire.RecordID) *coverageSnapshot {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.coverage.takeSnapshot(a.updateMapLocked().GetPartition(record), time.Time{}, a.getTime())
 }
 
 // waitForRecord returns the record's covered periods once those reach calledAt and no value is due, or maxQueryDelay after calledAt.
@@ -50,7 +57,7 @@ func (a *Archive) waitForRecord(ctx context.Context, record wire.RecordID, calle
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDelay-a.getTime().Sub(calledAt))
 	defer cancel()
 	for {
-		snapshot := a.takeSnapshot(time.Time{})
+		snapshot := a.takeRecordSnapshot(record)
 		covered = snapshot.listRecordPeriods(record, listPeriodsCoveredForWrites)
 		isCurrent := history.EndsAfter(covered, calledAt) || !snapshot.getFollowedRanges().Contains(record.GetRange())
 		if (isCurrent && !a.isFetching(record)) || !clock.Sleep(ctx, queryCheckInterval) {

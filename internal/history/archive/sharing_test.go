@@ -314,3 +314,32 @@ func TestServersLearnTheLagOfTheSlowestArchive(t *testing.T) {
 		checkLag(0, 0)
 	})
 }
+
+func TestHistoryThatOnlyLostArchivesHadIsAGap(t *testing.T) {
+	runInVirtualTime(t, func(s *steppedArchives) {
+		names := listArchiveNames(3, 3)
+		for _, name := range names {
+			s.startArchive(namedNetwork{name: name}, s.TempDir())
+		}
+		record := wire.RecordID{byte(computeAssignedRanges(names[2], names).Invert().ListIndexes()[0])}
+		s.advance(10*time.Second, nil)
+		writtenAt := time.Now()
+		s.writeValue(record, 1)
+		s.advance(10*time.Minute, nil)
+		listGaps := func() []history.Interval {
+			page := s.queryAll(record)
+			page.IsCurrent = true
+			_, gaps := page.FindGaps()
+			return gaps
+		}
+		if gaps := listGaps(); len(gaps) > 0 {
+			s.Errorf("all archives have the gaps %v, expected none", gaps)
+		}
+		s.stopArchive(names[0])
+		s.stopArchive(names[1])
+		s.advance(journal.ArchiveTimeout+3*discoveryInterval, nil)
+		if gaps := listGaps(); !isCovered(history.Page{Covered: gaps}, writtenAt) {
+			s.Errorf("the remaining archive has the gaps %v, expected one at %v", gaps, writtenAt)
+		}
+	})
+}

@@ -80,6 +80,8 @@ type versionVotes struct {
 	facts     []fact // without unixNano
 	reports   []report
 	notBefore moment // the earliest of all reports
+	// factStorage holds the facts of an ordinary write, so that its later reports cause no further cache miss.
+	factStorage [4]fact
 }
 
 // listOpenFacts yields the facts that r supports, and that are not confirmed yet.
@@ -106,7 +108,7 @@ func (v *versionVotes) hasOpenFact(r *report) bool {
 type confirmation struct {
 	versionID
 	fact
-	reports   []report // one of each supporting member
+	reports   []report // one of each supporting member, for a fact that can start a fetch
 	notBefore moment   // see versionVotes
 }
 
@@ -144,7 +146,11 @@ func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confir
 	key := id.getKey()
 	votes, isCurrent := t.current[key]
 	if !isCurrent {
-		votes = cmp.Or(t.previous[key], &versionVotes{})
+		votes = t.previous[key]
+	}
+	if votes == nil {
+		votes = &versionVotes{}
+		votes.facts = votes.factStorage[:0]
 	}
 	if !votes.hasOpenFact(&r) || isRedundant(votes.reports, &r) || !isMember(clusterMap, r.Record, r.serverID) {
 		return nil
@@ -167,12 +173,20 @@ func (t *tally) addReport(clusterMap *cluster.Map, r report) (confirmed []confir
 		if f.kind == factTime {
 			requiredCount += clusterMap.Faults // The median then lies between two correct clocks.
 		}
-		supporters := selectSupporters(clusterMap, votes.reports, f, requiredCount)
-		if supporters != nil && (f.kind != factTime || isTimeDecided(supporters, clusterMap.Faults)) {
-			votes.facts = append(votes.facts, f)
-			f.unixNano = computeMedianTime(supporters)
-			confirmed = append(confirmed, confirmation{id, f, supporters, votes.notBefore})
+		supporters := selectSupporters(make([]*report, 0, quorum.MaxGroupSize), clusterMap, votes.reports, f, requiredCount)
+		if supporters == nil || (f.kind == factTime && !isTimeDecided(supporters, clusterMap.Faults)) {
+			continue
 		}
+		votes.facts = append(votes.facts, f)
+		c := confirmation{versionID: id, fact: f, notBefore: votes.notBefore}
+		c.unixNano = computeMedianTime(supporters)
+		if f.kind == factStored || f.kind == factCommitted {
+			c.reports = make([]report, len(supporters))
+			for index, supporter := range supporters {
+				c.reports[index] = *supporter
+			}
+		}
+		confirmed = append(confirmed, c)
 	}
 	if len(confirmed) > 0 {
 		t.dropReports(votes, func(r *report) bool { return !votes.hasOpenFact(r) })
@@ -198,8 +212,8 @@ func isRedundant(reports []report, r *report) bool {
 }
 
 // selectSupporters returns one report for f of each member, or nil if there are fewer than requiredCount.
-func selectSupporters(clusterMap *cluster.Map, reports []report, f fact, requiredCount int) []report {
-	selected := make([]*report, 0, quorum.MaxGroupSize)
+// It appends them to the empty slice selected.
+func selectSupporters(selected []*report, clusterMap *cluster.Map, reports []report, f fact, requiredCount int) []*report {
 	for index := range reports {
 		r := &reports[index]
 		isSameServer := func(other *report) bool { return other.serverID == r.serverID }
@@ -213,17 +227,13 @@ func selectSupporters(clusterMap *cluster.Map, reports []report, f fact, require
 	if len(selected) < requiredCount {
 		return nil
 	}
-	supporters := make([]report, len(selected))
-	for index, r := range selected {
-		supporters[index] = *r
-	}
-	return supporters
+	return selected
 }
 
-func computeMedianTime(reports []report) uint64 {
-	times := make([]uint64, len(reports))
-	for index := range reports {
-		times[index] = reports[index].UnixNano
+func computeMedianTime(reports []*report) uint64 {
+	times := make([]uint64, 0, quorum.MaxGroupSize)
+	for _, r := range reports {
+		times = append(times, r.UnixNano)
 	}
 	slices.Sort(times)
 	return times[len(times)/2]

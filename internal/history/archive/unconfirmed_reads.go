@@ -56,7 +56,7 @@ func (a *Archive) newUnconfirmedReads(now time.Time) *unconfirmedReads {
 	}
 	u.readTimes = a.coverage.listReadTimes()
 	oldest := slices.MinFunc(u.readTimes, time.Time.Compare)
-	u.missing = a.coverage.listMissingPeriods(selectEarlier(oldest, now.Add(-2*resolutionTime)), now)
+	u.missing = a.coverage.listMissingPeriods(allPartitions, selectEarlier(oldest, now.Add(-2*resolutionTime)), now)
 	u.missing = slices.DeleteFunc(u.missing, func(period missingPeriod) bool {
 		return period.isGapForReads || !period.From.Before(now.Add(-readSettlingTime))
 	})

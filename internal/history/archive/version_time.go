@@ -45,8 +45,8 @@ func (a *Archive) boundReportTime(r *report, origin *pageOrigin) {
 
 // isTimeDecided reports whether the median of reports, which are at least 2*faults+1, may date their version. Unless the
 // archive has observed the write, that many must agree with it, or there must be as many as a completed write has.
-func isTimeDecided(reports []report, faults int) bool {
-	if len(reports) > 3*faults || !slices.ContainsFunc(reports, func(r report) bool { return r.isUnobserved }) {
+func isTimeDecided(reports []*report, faults int) bool {
+	if len(reports) > 3*faults || !slices.ContainsFunc(reports, func(r *report) bool { return r.isUnobserved }) {
 		return true
 	}
 	median, agreeingCount := computeMedianTime(reports), 0

@@ -272,5 +272,5 @@ func (c *coverage) listCoveredPeriods(partition uint32, toleratedCount int, now 
 	rule := func(s *coverageSnapshot, missing []*missingPeriod) []history.Interval {
 		return s.listTolerablePeriods(missing, toleratedCount)
 	}
-	return c.takeSnapshot(time.Time{}, now).listRecordPeriods(c.clusterMap.GetFirstRecordID(partition), rule)
+	return c.takeSnapshot(partition, time.Time{}, now).listRecordPeriods(c.clusterMap.GetFirstRecordID(partition), rule)
 }
