@@ -79,7 +79,7 @@ func (f *feedFlags) printPages(command *cobra.Command, client *maskstore.Client)
 		changes, pageErr := client.Changes(ctx, maskstore.ChangesRequest{Cursor: cursor, PatientIDs: f.patientIDs})
 		cancel()
 		if f.isFollowing && command.Context().Err() != nil {
-			return nil
+			return nil //nolint:nilerr // A signal ends --follow.
 		}
 		if pageErr != nil && !errors.Is(pageErr, maskstore.ErrIncomplete) {
 			return pageErr

@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/util/sentinel"
 )
 
 // This file turns the record IDs of the archives' change logs into keys (docs/change-feed.md).
@@ -97,7 +98,7 @@ func (s *Store) ReadChanges(ctx context.Context, request ChangesRequest) (Change
 	if err != nil {
 		return Changes{}, err
 	}
-	ids := append(batch.Records, cursor.Pending...)
+	ids := slices.Concat(batch.Records, cursor.Pending)
 	var found changedKeys
 	if len(request.SelectedKeys) == 0 {
 		found = readChangedKeys(ctx, ids, s.readKey)
@@ -212,8 +213,8 @@ func (found changedKeys) buildChanges(previous history.ChangeCursor, batch histo
 	})
 	batch.Next.Pending = slices.SortedFunc(maps.Keys(found.failures), wire.RecordID.Compare)
 	if count := len(batch.Next.Pending); count > maxPendingCount {
-		return Changes{}, fmt.Errorf("%w: %d changed records are unreadable: %v", //nolint:errorlint // It must match one outcome.
-			register.ErrUnavailable, count, found.failures[batch.Next.Pending[0]])
+		return Changes{}, fmt.Errorf("%w: %d changed records are unreadable: %w",
+			register.ErrUnavailable, count, sentinel.Mask(found.failures[batch.Next.Pending[0]]))
 	}
 	changes := Changes{Keys: []string{}, Cursor: batch.Next.Encode(), HasMore: batch.HasMore, Gaps: batch.Gaps}
 	if len(found.failures) < failureCount {

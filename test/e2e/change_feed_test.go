@@ -38,11 +38,12 @@ func (f historyFixture) newConsumer() *feedConsumer {
 func (c *feedConsumer) copyRecords(keys []string) bool {
 	for _, key := range keys {
 		record, err := c.client.Get(c.Context(), key)
-		if errors.Is(err, maskstore.ErrNotFound) {
+		switch {
+		case errors.Is(err, maskstore.ErrNotFound):
 			delete(c.values, key)
-		} else if err != nil {
+		case err != nil:
 			return false
-		} else {
+		default:
 			c.values[key] = string(record.Value)
 		}
 	}

@@ -76,7 +76,7 @@ func (a *Archive) scheduleExpiry(ctx context.Context, lowest versionID) error {
 	epoch := a.network.Map().Epoch
 	current, err := a.readCurrentETag(ctx, lowest.record)
 	if err != nil || !lowest.etag.Less(current) {
-		return nil //nolint:nilerr // The next check tries again.
+		return nil // The next check tries again.
 	}
 	key := appendETag(append(encodeCommitTime(a.getTime()), lowest.record[:]...), current)
 	return a.database.Set(key, append(binary.BigEndian.AppendUint64(nil, epoch), 1), pebble.NoSync)
