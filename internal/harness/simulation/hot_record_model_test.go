@@ -35,6 +35,8 @@ type hotWorkload struct {
 	burstWriterCount, editorCount int // each of them writes without a pause
 	isEdited                      bool
 	lie                           byzantine.Behavior // of one server, unless empty
+	hasNoisyServer                bool               // it is paused for 20 to 200 ms, a fifth of the time
+	groupSize                     int                // 10 if zero
 	hasPausedServer               bool
 	hasRestarts                   bool          // of another server in every fourth second
 	hasSlowServer                 bool          // its round trips are slowRoundTrip longer
@@ -79,7 +81,10 @@ type hotRecordModel struct {
 }
 
 func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
-	m := &hotRecordModel{loadScript: newLoadScript(t, seed, groupTopology, 1), workload: workload}
+	layout := groupTopology
+	layout.groupSize = cmp.Or(workload.groupSize, layout.groupSize)
+	layout.serverCount = layout.groupSize
+	m := &hotRecordModel{loadScript: newLoadScript(t, seed, layout, 1), workload: workload}
 	m.workload.valueBytes = cmp.Or(workload.valueBytes, hotValueBytes)
 	m.queues.mayBeFull = workload.allowsFailures
 	m.network.meanJitter = 100 * time.Microsecond
@@ -153,6 +158,9 @@ func (m *hotRecordModel) injectFaults() {
 			return m.now >= stalledAt && m.now < stalledAt+m.workload.stall && slices.Contains(m.correct[:3], sent.server)
 		})
 	}
+	if m.workload.hasNoisyServer {
+		m.pauseRepeatedly(m.correct[0])
+	}
 	if paused := m.correct[0]; m.workload.hasPausedServer {
 		m.addRule(dropMessage, func(sent message) bool { return sent.server == paused })
 		m.correct = m.correct[1:]
@@ -175,6 +183,16 @@ func (m *hotRecordModel) injectFaults() {
 			server.endpoint.downlink = link
 		}
 	}
+}
+
+func (m *hotRecordModel) pauseRepeatedly(noisy *server) {
+	m.schedule(80*time.Millisecond+m.drawUniformDuration(720*time.Millisecond), func() {
+		rule := m.addRule(holdMessage, func(sent message) bool { return sent.server == noisy })
+		m.schedule(20*time.Millisecond+m.drawUniformDuration(180*time.Millisecond), func() {
+			m.removeRule(rule)
+			m.pauseRepeatedly(noisy)
+		})
+	})
 }
 
 func (m *hotRecordModel) countMessage(sent message) {
@@ -328,6 +346,14 @@ var hotWorkloads = []hotWorkload{
 	{
 		name: "mixed-faulty", duration: 8 * time.Second, clientCount: 100, readRate: 400, putRate: 10, editRate: 25,
 		lie: byzantine.Forge, hasPausedServer: true,
+	},
+	{
+		name: "noisy-member", duration: 8 * time.Second, clientCount: 200, readRate: 400, patchRate: 50, isEdited: true,
+		lie: byzantine.Forge, hasSecondLiar: true, hasNoisyServer: true,
+	},
+	{
+		name: "noisy-member-of-11", duration: 8 * time.Second, clientCount: 200, readRate: 400, patchRate: 50, isEdited: true,
+		lie: byzantine.Forge, hasSecondLiar: true, hasNoisyServer: true, groupSize: 11,
 	},
 	{name: "burst-with-restarts", duration: 12 * time.Second, clientCount: 40, readRate: 250, burstWriterCount: 20, hasPausedServer: true, hasRestarts: true},
 	{name: "burst", duration: 2 * time.Second, clientCount: 400, readRate: 1800, putRate: 180, burstWriterCount: 200, serverMegabits: 100},
