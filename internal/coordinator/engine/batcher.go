@@ -49,6 +49,7 @@ type batcher struct {
 	round        rpc.Round
 	phase        atomic.Uint32 // a roundPhase
 	roundTimeout atomic.Int64  // of the latest saturated plan
+	roundCount   atomic.Uint32
 	roundTimer   clock.Timer
 	batchReads   readBatch
 	dueJobs      []*job // their timers have fired during the round
@@ -134,6 +135,7 @@ func (s *scheduler) endRound() {
 	if !s.phase.CompareAndSwap(uint32(roundOpen), uint32(roundEnding)) {
 		return
 	}
+	s.roundCount.Add(1)
 	s.deliverRound()
 	s.engine.options.Yield(s.boundStartBatch)
 }

@@ -94,7 +94,7 @@ type planRequest struct {
 //
 // A busy client has just heard from the x fastest members. Its narrow plan relies on those, and asks
 // one of them for the value. An idle client cannot know who has failed since, and a second round would
-// double its latency, so it asks every member, b+1 of them for the value.
+// double its latency, so it asks every member unless they are all near.
 func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Plan, isNarrow bool) {
 	thresholds, suspects := r.thresholds, r.findSuspects()
 	spareCount := r.demoteSuspects(suspects, thresholds.Exclusion)
@@ -116,6 +116,10 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 		plan.ValueCount = thresholds.Vouch
 		if !request.needsWriteQuorum && !request.isCollecting && !p.isContended(request.record) {
 			r.addSpareProviders(&plan)
+			// x+b members decide whichever b are faulty. Only a read that meets a write needs more, and here gets them soon.
+			if r.isLocal() && !request.isProbe {
+				plan.AskCount = min(plan.AskCount, thresholds.Exclusion+thresholds.Faults)
+			}
 		}
 	}
 	reliedCount := thresholds.WriteQuorum

@@ -62,6 +62,7 @@ type route struct {
 	dialState
 	probeState
 	windowState
+	cipherCache
 
 	lastReplyAt, lastExpiryAt           time.Duration
 	lastSmallLossAt                     time.Duration // see recordSmallLossLocked
@@ -258,7 +259,7 @@ func (r *route) handleTickLocked(now time.Duration) {
 		r.heldBytes -= r.held[0].request.GetPayloadBytes()
 		r.held[0], r.held = heldRequest{}, r.held[1:]
 	}
-	if len(r.messages) > 0 || len(r.held) > 0 {
+	if hasCiphers := r.expireCiphersLocked(now); hasCiphers || len(r.messages) > 0 || len(r.held) > 0 {
 		r.watchLocked()
 	}
 }
