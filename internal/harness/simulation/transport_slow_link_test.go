@@ -54,21 +54,7 @@ func TestWriteOnASlowLinkTakesLittleLongerThanItsCopies(t *testing.T) {
 }
 
 func TestWriteBehindALongQueueTakesLittleLongerThanItsCopies(t *testing.T) {
-	checkLinkTimeOfWrites(t, []slowLinkCase{{60_000, 550, 10 * time.Second, false}})
-}
-
-// The link has a quarter of the slowest supported speed, so the number of needless repetitions varies with the round trips.
-func TestWriteOnAnUnsupportedLinkSendsFewCopies(t *testing.T) {
-	const seedCount = 48
-	test, totalCopyCount := slowLinkCase{2_000, 128, 3 * time.Second, false}, 0.0
-	runScriptsForSeeds(t, seedCount, groupTopology, func(s *loadScript) {
-		copyTime := s.applySlowLink(test)
-		write := s.workstation.newWrite(s.records[0], test.valueBytes)
-		copyCount := s.measureLinkTime(write, &s.workstation.uplink, copyTime)
-		s.expectAtMost("the link's time in copies", copyCount, 40)
-		totalCopyCount += copyCount
-	})
-	checkAtMost(t, "the link's mean time in copies", totalCopyCount/seedCount, 26)
+	checkLinkTimeOfWrites(t, []slowLinkCase{{60_000, 550, 10 * time.Second, false}, {2_000, 128, 3 * time.Second, false}})
 }
 
 func checkLinkTimeOfWrites(t *testing.T, tests []slowLinkCase) {

@@ -32,9 +32,10 @@ type prepareProgress struct {
 	allowsShared bool
 	hasAligned   bool
 
-	answered    quorum.Set // members that have promised or declined
-	declined    quorum.Set
-	withReaders quorum.Set // see wire.Reply.HasReaders
+	answered       quorum.Set // members that have promised or declined
+	declined       quorum.Set
+	withReaders    quorum.Set    // see wire.Reply.HasReaders
+	lastAnsweredAt time.Duration // when answered last grew
 	// provenLiars are those that the plan excludes from reads.
 	provenLiars quorum.Set
 	// quorumAnsweredAt is the argument of hasWaitExpired.
@@ -104,11 +105,19 @@ func (p *Prepare) Tick(now time.Duration) {
 		return
 	}
 	r.advanceClock(now)
-	if _, isRetry := r.advanceTimer(now); isRetry && r.prepareRetry() && p.hasBallot() {
+	if _, isRetry := r.advanceTimer(now); isRetry && !p.isCollectingPromises() && r.prepareRetry() && p.hasBallot() {
 		r.recordClaims()
 		p.stalledRetryCount++
 	}
 	p.advance()
+}
+
+// isCollectingPromises reports whether the first promises are still arriving, as on a slow link.
+// A retry would ask the members that have answered, and those requests would delay the Store.
+func (p *Prepare) isCollectingPromises() bool {
+	r := &p.pages
+	isRecent := r.now-p.lastAnsweredAt < r.group.Plan.HedgeDelay
+	return isRecent && r.awaited != 0 && p.answered != 0 && p.answered.Len() < r.thresholds.WriteQuorum
 }
 
 // NextTick implements Operation.

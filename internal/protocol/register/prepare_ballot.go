@@ -62,6 +62,9 @@ func (p *Prepare) recordPromise(request *sentRequest, reply *wire.Reply) (hasUsa
 }
 
 func (p *Prepare) recordSummary(member int, reply *wire.Reply) {
+	if !p.answered.Contains(member) {
+		p.lastAnsweredAt = p.pages.now
+	}
 	p.answered.Add(member)
 	p.declined.Remove(member)
 	if reply.Status == wire.StatusDeclined {
