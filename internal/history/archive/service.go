@@ -134,11 +134,11 @@ func (s *Service) Execute(ctx context.Context, request func(*Archive) (any, erro
 	}
 }
 
-// GetStatistics returns false while the archive is not open.
-func (s *Service) GetStatistics() (Statistics, bool) {
+// GetStatistics returns zeros while the archive is not open.
+func (s *Service) GetStatistics() Statistics {
 	opened, err := s.getArchive()
 	if err != nil {
-		return Statistics{}, false
+		return Statistics{}
 	}
-	return opened.GetStatistics(), true
+	return opened.GetStatistics()
 }

@@ -102,13 +102,11 @@ var (
 	archiveLossMetric  = newMetric("archive_losses_total", "Replaced values, and parts of journals, that the servers dropped first.", "kind")
 )
 
+// collectArchiveMetrics sends zeros without an open archive.
 func (d *daemon) collectArchiveMetrics(metrics chan<- prometheus.Metric) {
-	if d.archive == nil {
-		return
-	}
-	statistics, isOpen := d.archive.GetStatistics()
-	if !isOpen {
-		return
+	var statistics archive.Statistics
+	if d.archive != nil {
+		statistics = d.archive.GetStatistics()
 	}
 	metrics <- prometheus.MustNewConstMetric(archiveLagMetric, prometheus.GaugeValue, statistics.Lag.Seconds())
 	metrics <- prometheus.MustNewConstMetric(archiveShareMetric, prometheus.GaugeValue, statistics.Share)
