@@ -74,6 +74,7 @@ func (e *Engine) recordObservations(now time.Duration, read *register.Read, x ob
 	observations := read.Observations()
 	e.planner.recordValueSize(len(read.Result().Value))
 	e.planner.recordContention(x.record, observations.IsContended, x.load)
+	e.planner.recordHotMark(x.record, observations.IsHot)
 	missed := observations.Mismatched
 	if !observations.IsContended {
 		missed |= observations.Dissenting | observations.Refusing

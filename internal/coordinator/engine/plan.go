@@ -72,7 +72,9 @@ func (m *activityMeter) recordStart(now time.Duration) bool {
 type planner struct {
 	hedgeMargin atomic.Int32 // the share, out of hedgeMarginScale, that is added to the expected delay
 	// contended holds fingerprints of record IDs. The lowest byte counts the reads until one is forgotten.
-	contended       [256]atomic.Uint32
+	contended [256]atomic.Uint32
+	// hot holds fingerprints of the records whose last read had register.Observations.IsHot.
+	hot             [256]atomic.Uint32
 	readCount       atomic.Uint32
 	nextDecayAt     atomic.Int64
 	largeValueScore atomic.Int32 // see recordValueSize
@@ -121,6 +123,9 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 				plan.AskCount = min(plan.AskCount, thresholds.Exclusion+thresholds.Faults)
 			}
 		}
+	}
+	if !request.needsWriteQuorum && !request.isCollecting && p.isHot(request.record) {
+		omitHotValues(&plan)
 	}
 	reliedCount := thresholds.WriteQuorum
 	if isNarrow {

@@ -39,13 +39,14 @@ func (p *Partition) PromiseExclusive(record Record, minimum wire.RecordBallot) (
 	return p.promiseNonce(record, minimum)
 }
 
-// promiseNonce promises a ballot with the nonce of minimum. A change of the nonce takes a new round.
+// promiseNonce promises a ballot with the nonce of minimum. A change of the nonce takes a new round, unless minimum is
+// the higher ballot already. So the members agree on it even if some have promised another writer the same round.
 func (p *Partition) promiseNonce(record Record, minimum wire.RecordBallot) (wire.RecordBallot, wire.Status) {
 	if !p.HasFloor() {
 		return wire.RecordBallot{}, wire.StatusNoFloor
 	}
 	promise := p.GetPromiseInTerm(record)
-	if promise.Nonce != minimum.Nonce {
+	if promise.Nonce != minimum.Nonce && !promise.Less(minimum) {
 		if promise.Round == math.MaxUint64 {
 			return wire.RecordBallot{}, wire.StatusInvalid
 		}

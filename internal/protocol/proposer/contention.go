@@ -68,6 +68,11 @@ func (c *call) handleContention(reported register.Contention) (*Result, error) {
 // handleDecline follows an attempt that a member's queue has declined.
 func (c *call) handleDecline(reported register.Contention) (*Result, error) {
 	c.recordFailure(reported)
+	if c.canOnlyConflict() {
+		if result, err := c.readResult(); result != nil || err != nil {
+			return result, err
+		}
+	}
 	if c.ticket.state == ticketQueued {
 		c.contention.declinedTurnCount++
 	}
@@ -78,6 +83,13 @@ func (c *call) handleDecline(reported register.Contention) (*Result, error) {
 		}
 	}
 	return c.waitForTurn()
+}
+
+// canOnlyConflict reports whether a correct member has replaced the request's one expected ETag, and the call has sent
+// nothing that could take effect. It then needs no ticket. The table of the version that it reads still decides the result.
+func (c *call) canOnlyConflict() bool {
+	isReplaced := c.request.expectsOneETag() && !c.ticket.committed.Less(c.request.Expected.NextSlot().Position())
+	return isReplaced && c.open == nil && !c.isDelegated && !c.ticket.ignoresPassing
 }
 
 func (c *call) recordFailure(reported register.Contention) {

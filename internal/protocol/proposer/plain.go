@@ -21,7 +21,11 @@ func (c *call) writeShared(prepared register.PrepareResult) (*Result, error) {
 		c.needsExclusiveBallot = true
 		return nil, nil
 	}
-	p, err := c.evaluateRequest(prepared.Base, c.selectChainStart(prepared.Counter))
+	slot := c.selectChainStart(prepared.Counter)
+	if prepared.StoreDelay > 0 { // With the earlier time, more of the versions that are stored at once supersede this one.
+		slot.UnixNano = c.calledAt.UnixNano()
+	}
+	p, err := c.evaluateRequest(prepared.Base, slot)
 	if err != nil {
 		return nil, err
 	}

@@ -337,3 +337,36 @@ func TestWaitingCallPollsLessAndLessOftenAndIsNotRefused(t *testing.T) {
 		t.Errorf("the polls have the windows %v, expected %v", windows, expected)
 	}
 }
+
+func TestRequestForAReplacedETagIsAnsweredFromARead(t *testing.T) {
+	entry := requesttable.NewEntry(requestID, 0, requesttable.Applied, makeETag(4))
+	for name, test := range map[string]struct {
+		table           requesttable.Table
+		expectedOutcome requesttable.Outcome
+		expectedError   error
+	}{
+		"new request":      {expectedOutcome: requesttable.Conflict},
+		"repeated request": {table: requesttable.Table{Entries: []requesttable.Entry{entry}}, expectedOutcome: requesttable.Applied},
+		"evicted entries":  {table: requesttable.Table{Horizon: anchor}, expectedError: register.ErrOutcomeUnknown},
+	} {
+		env := newDeclinedEnvironment(nil)
+		env.reads = append(env.reads, makeState(makeETag(5), 6, test.table))
+		result, err := env.runWrite(Request{ID: requestID, Expected: makeETag(3)})
+		if !errors.Is(err, test.expectedError) || result.Outcome != test.expectedOutcome {
+			t.Errorf("%s: Write returned %+v and %v", name, result, err)
+		}
+		if len(env.ticketRequests) != 1 || env.ticketRequests[0].Action != wire.TicketRelease || len(env.sent) != 0 {
+			t.Errorf("%s: the call has sent %d Stores and %+v, expected only a release", name, len(env.sent), env.ticketRequests)
+		}
+	}
+}
+
+func TestOnlyARequestForAReplacedETagSkipsTheQueue(t *testing.T) {
+	for name, request := range map[string]Request{"current ETag": {Expected: makeETag(5)}, "Update": {NeedsStableBase: true}} {
+		env := newDeclinedEnvironment(nil)
+		_, _ = env.runWrite(request) // No member answers the ticket.
+		if action := env.ticketRequests[0].Action; action != wire.TicketJoin {
+			t.Errorf("%s: the first Ticket request has the action %d, expected TicketJoin", name, action)
+		}
+	}
+}

@@ -58,6 +58,7 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 	options.Minimum.Nonce = drawNonzero(c.env)
 	options.ConfirmsBase = c.request.NeedsStableBase || c.open != nil
 	options.FailureCount = c.contention.failureCount
+	options.EndsAtDecline = c.request.expectsOneETag() || c.ticket.state == ticketQueued
 	options.TicketID = c.ticket.id
 	options.MinTurn = c.ticket.computeMinTurn(c.contention.roundTime)
 	previousState := c.ticket.state

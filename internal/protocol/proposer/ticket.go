@@ -41,6 +41,9 @@ type ticket struct {
 	// order, unless nil, is the record's position at the call's first failed attempt. Positions
 	// serve as the clock that all clients share.
 	order *wire.Position
+	// takenAt is about the members' time at which the ticket reaches them. It breaks ties of order, so that few
+	// tickets overtake one whose Prepare is on its way. The two would each have the turn on a part of the group.
+	takenAt time.Time
 	// isDemoted replaces order by demotedOrder.
 	isDemoted bool
 	// committed is the highest result of register.PrepareResult.Committed.
@@ -127,7 +130,7 @@ func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) 
 	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
 	if action != wire.TicketRenew && action != wire.TicketRelease {
 		arguments.Order = c.ticket.getOrder()
-		arguments.UnixMicro = uint64(c.start.votedTime.UnixMicro())
+		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()
 		if !c.ticket.hasFailedStore {
 			arguments.RequestID = c.id

@@ -217,6 +217,7 @@ func (c *call) receiveAnswers(p *poll, answers TicketAnswers, timeout time.Durat
 func (c *call) waitInQueue() (*Result, verdict, error) {
 	if c.ticket.order == nil {
 		c.ticket.order = new(c.ticket.committed)
+		c.ticket.takenAt = c.start.votedTime.Add(min(c.contention.attemptDuration, minTurn))
 		if err := c.announceReplaceable(); err != nil {
 			return nil, verdictUnavailable, err
 		}

@@ -22,12 +22,15 @@ type Observations struct {
 	Unconfirmed quorum.Set
 	// IsContended means that a correct member had a pending version, or that correct members disagreed.
 	IsContended bool
+	// IsHot means that a correct member has set wire.Reply.IsHot.
+	IsHot bool
 }
 
 // Observations returns the observations of a read that IsDone.
 func (r *Read) Observations() Observations {
 	observations := Observations{Reported: r.reported, Mismatched: r.mismatched, Dissenting: r.mismatched | r.omittedAnyValue, Late: r.late}
-	if len(r.result.Value) <= wire.MaxSmallValueBytes {
+	observations.IsHot = r.isHot()
+	if len(r.result.Value) <= wire.MaxSmallValueBytes && !observations.IsHot {
 		observations.Dissenting |= r.omittedSmallValue
 	}
 	for member, err := range r.lastErrors {

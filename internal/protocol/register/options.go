@@ -27,6 +27,8 @@ type PrepareOptions struct {
 	AsksClocks bool
 	// AbsenceQueries requests PrepareResult.AbsentSerial, with AsksClocks.
 	AbsenceQueries []wire.ChunkQuery
+	// EndsAtDecline ends a Prepare that can no longer succeed after 2b+2 replies, and not q. It must not be set with AllowsShared.
+	EndsAtDecline bool
 	// IsPruned says that a read has just completed, so the result never has NeedsPruning.
 	IsPruned bool
 	// FailureCount is the number of the call's failed attempts. It lengthens the wait for slow members.

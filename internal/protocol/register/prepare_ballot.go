@@ -99,6 +99,11 @@ func (p *Prepare) findAvailableMembers() quorum.Set {
 func (p *Prepare) selectBallot() {
 	r := &p.pages
 	available := p.findAvailableMembers()
+	isDeclined := p.declined.Len() > r.thresholds.GroupSize-r.thresholds.WriteQuorum
+	if p.options.EndsAtDecline && isDeclined && available.Len() >= 2*r.thresholds.Vouch {
+		p.finish(PrepareResult{})
+		return
+	}
 	if available.Len() < r.thresholds.WriteQuorum {
 		// Even a declined writer needs a write quorum, for the target counter and the committed position.
 		return

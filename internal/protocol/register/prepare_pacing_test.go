@@ -29,14 +29,14 @@ func drawStoreDelays(t *testing.T, rate, liarRate uint64, timeout time.Duration)
 	return delays
 }
 
-func TestOneWriterOfABurstInEachRoundTripStoresAtOnce(t *testing.T) {
+func TestTwoWritersOfABurstInEachRoundTripStoreAtOnce(t *testing.T) {
 	delays := drawStoreDelays(t, 2000, 0, time.Second) // 50 writers in a round trip
 	immediateCount := slices.IndexFunc(delays, func(delay time.Duration) bool { return delay > 0 })
-	if immediateCount < 10 || immediateCount > 30 {
-		t.Fatalf("%d of 1000 writers store at once, expected about 20", immediateCount)
+	if immediateCount < 30 || immediateCount > 50 {
+		t.Fatalf("%d of 1000 writers store at once, expected about 40", immediateCount)
 	}
-	if shortest, longest := delays[immediateCount], slices.Max(delays); shortest < 2*pacedRoundTrip || longest > 4*pacedRoundTrip {
-		t.Errorf("the others wait for %v to %v, expected 2 to 4 round trips of %v", shortest, longest, pacedRoundTrip)
+	if shortest, longest := delays[immediateCount], slices.Max(delays); shortest < 2*pacedRoundTrip || longest > 3*pacedRoundTrip {
+		t.Errorf("the others wait for %v to %v, expected 2 to 3 round trips of %v", shortest, longest, pacedRoundTrip)
 	}
 }
 
@@ -47,7 +47,7 @@ func TestLiarsCauseNoStoreDelay(t *testing.T) {
 }
 
 func TestStoreDelayLeavesMostOfTheDeadline(t *testing.T) {
-	for timeout, limit := range map[time.Duration]time.Duration{100 * time.Millisecond: 0, time.Minute: maxStoreDelay * pacedRoundTrip} {
+	for timeout, limit := range map[time.Duration]time.Duration{100 * time.Millisecond: 0, time.Minute: 70 * time.Millisecond} {
 		if longest := slices.Max(drawStoreDelays(t, 1<<40, 0, timeout)); longest != limit {
 			t.Errorf("with a timeout of %v the longest delay is %v, expected %v", timeout, longest, limit)
 		}

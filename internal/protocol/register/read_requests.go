@@ -16,6 +16,7 @@ func (r *Read) sendInitialReads() {
 	plan := &r.group.Plan
 	r.sendReads(max(plan.AskCount, r.thresholds.Exclusion), plan.ValueCount-plan.SpareCount)
 	r.askSpareProviders()
+	r.prefetchHotValue()
 }
 
 func (r *Read) askRemainingMembers() {
@@ -63,7 +64,7 @@ func (r *Read) requestEvidence() {
 			if !r.isRefused(c) && (verified == nil || (r.isRetried && !verified.isStorable())) {
 				verified = c
 			}
-		case (r.options.IsRegular || r.isStable(c)) && !r.isHedged:
+		case (r.options.IsRegular || r.isStable(c)) && !r.isHedged && !r.prefersOtherHotValue(c):
 			if !r.awaitsFirstProviders() {
 				r.fetchContent(c)
 			}
@@ -95,7 +96,7 @@ func (r *Read) requestEvidence() {
 			r.sendWriteBack()
 		}
 	case unverified != nil:
-		if hasQuorum || isNewRound {
+		if hasQuorum || isNewRound || r.isHot() {
 			r.fetchContent(r.chooseValueTarget(unverified))
 		}
 		if r.isRetried { // the one correct voucher may have lost its disk

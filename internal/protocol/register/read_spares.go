@@ -19,7 +19,7 @@ func (r *Read) askSpareProviders() {
 	for member := range (r.selectMembers(r.asked, plan.SpareCount) & r.reported &^ r.valueProviders).All {
 		first := &r.reports[member].first
 		c := r.getCandidate(first.getHighest())
-		if c.hasValue() || first.valueBytes > wire.MaxSmallValueBytes {
+		if c.hasValue() || first.isHot || first.valueBytes > wire.MaxSmallValueBytes {
 			continue
 		}
 		// The plan has no time for the transfer of a larger value, so its copies start at once.

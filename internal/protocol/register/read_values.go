@@ -17,7 +17,7 @@ const (
 	transferTimePerByte = 80 * time.Nanosecond
 	maxTimeoutDoublings = 16
 	// Above maxUnlimitedValueBytes, a copy from every member would occupy a slow link for over a second.
-	maxUnlimitedValueBytes = 6 << 10
+	maxUnlimitedValueBytes = wire.MaxRedundantValueBytes
 )
 
 // valueRequest says whether a Read or Fetch asks for a value, and of what size.
@@ -140,24 +140,21 @@ func (r *Read) fetchValue(c *candidate) {
 	}
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
-	isTransferring := r.isDownloading()
 	// The stated sizes are those of the highest versions, which c may not be among. So a retry allows any size.
 	mayBeLarge := !r.expectsSmallValue() || r.getStatedValueBytes() > wire.MaxSmallValueBytes || r.isRetried
-	if mayBeLarge && (!isTransferring || !r.isPostponed(r.largeValue.sentAt+r.getTransferTimeout())) {
-		for member := range r.selectMembers(c.vouchers&^c.requested.anyValue, 1).All {
-			if isTransferring {
-				r.largeValue.timeoutCount++
-			}
-			c.requested.anyValue.Add(member)
-			c.requested.smallValue.Add(member)
-			r.sendWithValue(member, anyValue)
-		}
+	if mayBeLarge && (!r.isDownloading() || !r.isPostponed(r.largeValue.sentAt+r.getTransferTimeout())) {
+		r.requestLargeValue(c, c.vouchers)
+	}
+	if mayBeLarge && r.isHot() && !r.isRetried {
+		return
 	}
 	// The further replies also bring the committed claims that may make c stable.
 	providerCount := r.thresholds.Vouch
 	switch {
 	case r.isRetried:
 		providerCount = r.thresholds.GroupSize
+	case r.isHot() && !r.isHedged:
+		providerCount = 1
 	case !r.isHedged && r.isStable(c):
 		providerCount = max(r.group.Plan.ValueCount, 1)
 	}
@@ -165,6 +162,18 @@ func (r *Read) fetchValue(c *candidate) {
 	for member := range r.selectMembers(c.vouchers&^c.requested.smallValue, addedCount).All {
 		c.requested.smallValue.Add(member)
 		r.sendWithValue(member, smallValue)
+	}
+}
+
+// requestLargeValue sends the prepared Fetch of c to the first of holders that has not yet been asked for any size.
+func (r *Read) requestLargeValue(c *candidate, holders quorum.Set) {
+	for member := range r.selectMembers(holders&^c.requested.anyValue, 1).All {
+		if r.isDownloading() {
+			r.largeValue.timeoutCount++
+		}
+		c.requested.anyValue.Add(member)
+		c.requested.smallValue.Add(member)
+		r.sendWithValue(member, anyValue)
 	}
 }
 
@@ -194,7 +203,8 @@ func (r *Read) getTransferTimeout() time.Duration {
 	if r.hasCorrectProvider() { // The link is slow, and a further copy would only share it.
 		return valueBytes * wire.SlowestTimePerByte
 	}
-	return (r.group.Plan.HedgeDelay + valueBytes*transferTimePerByte) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
+	timeout := r.group.Plan.HedgeDelay + valueBytes*transferTimePerByte
+	return min(timeout, r.getHotTransferTimeout()) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
 }
 
 // isDownloading reports whether a request for a value of any size may still bring it.

@@ -54,6 +54,7 @@ const (
 	fieldHasOutsideCopies
 	fieldHeldSerial
 	fieldAbsentSerial
+	fieldIsHot
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -103,6 +104,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.Kind == KindList && r.Control != nil && r.Control.ListDigest != ListDigest{}, fieldListDigest)
 	fields.addIf(r.WriteRate != 0, fieldWriteRate)
 	fields.addIf(r.HasReaders, fieldHasReaders)
+	fields.addIf(r.IsHot, fieldIsHot)
 	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
 	fields.addIf(r.HeldSerial != 0, fieldHeldSerial)
 	fields.addIf(r.AbsentSerial != 0, fieldAbsentSerial)
@@ -218,6 +220,7 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	if c.isDecoding {
 		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)
 		r.HasReaders = fields.contains(fieldHasReaders)
+		r.IsHot = fields.contains(fieldIsHot)
 		r.HasOutsideCopies = fields.contains(fieldHasOutsideCopies)
 		r.HasBacklog = fields.contains(fieldHasBacklog)
 		r.HasPage = fields.contains(fieldHasPage)

@@ -41,7 +41,7 @@ type TicketRequest struct {
 	Action TicketAction
 	// Order is the record's position when the call met another writer.
 	Order Position
-	// UnixMicro is the servers' time at the call's first Prepare. It breaks ties, so that few tickets overtake one that is next.
+	// UnixMicro is the servers' time at which the call took the ticket. It breaks ties, so that few tickets overtake one that is next.
 	UnixMicro uint64
 	// Lease is how long the ticket stays after the Window, or after the follow-up that ends the wait.
 	Lease time.Duration

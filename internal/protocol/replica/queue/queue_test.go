@@ -370,3 +370,17 @@ func TestWriterWithoutATicketBypassesAnAbandonedQueue(t *testing.T) {
 	f.sendPrepare(newcomer + 1)
 	f.checkDecision(newcomer+1, Decline)
 }
+
+func TestFreeTurnOfAHotRecordNeedsATicket(t *testing.T) {
+	for ticketCount, expected := range map[uint64]Decision{minHotTicketCount - 1: Execute, minHotTicketCount: Decline} {
+		f := newFixture(t)
+		for writer := range ticketCount {
+			f.sendTicket(writer+1, wire.TicketRequest{EndPosition: wire.Position{Counter: 1}})
+		}
+		f.HandleCommit(f.now, wire.RecordID{}, wire.Version{Counter: 1})
+		f.sendPrepare(20)
+		f.checkDecision(20, expected)
+		f.joinQueue(20)
+		f.checkDecision(20, Execute)
+	}
+}

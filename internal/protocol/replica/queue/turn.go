@@ -10,6 +10,10 @@ import (
 // maxHoldTime is below the time after which a client takes an unanswered request for a network fault.
 const maxHoldTime = 150 * time.Millisecond
 
+// minHotTicketCount tickets that other writers' versions have recently decided make a record hot. Several Prepares would
+// race for its free turn, and each get it on a part of the group. So only a ticket or a reader gets the turn.
+const minHotTicketCount = 8
+
 // turn is the right to the record's promise. A writer that finds the queue empty gets it without a ticket.
 // The zero turn means that no writer has it.
 type turn struct {
@@ -43,8 +47,9 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 	q.endTurn(request.TicketID)
 	isUndecided := t == nil || t.needsTurn(q.now)
 	isFirst := len(first) == 0 || first[0] == t || (t == nil && q.abandonedCount >= minAbandonedCount)
+	needsTicket := t == nil && !request.IsWriteBack && len(q.tickets)-len(q.ready) >= minHotTicketCount
 	isIdle := q.turn == turn{} && !q.hasSharedTurn && !q.awaitsAnnouncements(t)
-	if isIdle && isUndecided && isFirst {
+	if isIdle && isUndecided && isFirst && !needsTicket {
 		q.turn = turn{request.TicketID, nonce, q.now + minTurn}
 		return Execute
 	}

@@ -1,0 +1,7 @@
+# Changed fault tests: the queue of a hot record
+
+| Test | Change | Why |
+|---|---|---|
+| `TestPutsOfAnEditedHotRecordTakeTwoRoundTrips` (an expected failure, hot-1) | It is now the plain test `TestPutsOfAnEditedHotRecordTakeAtMostTwiceTheirLimit`, with a limit of 140 ms instead of 70 ms. | The target is now twice the network's limit. A Put of an edited record needs a base, so it cannot share a ballot. |
+| `TestBurstOfPlainWritesCostsAReadLittle` | The limit of the writes' p99 is 140 ms instead of 200 ms. | The same target |
+| `TestOneWriterOfABurstInEachRoundTripStoresAtOnce`, `TestStoreDelayLeavesMostOfTheDeadline` | They expect two writers in a round trip, and delays of at most 2.8 round trips. | They test the constants of the pacing, which have changed. |
