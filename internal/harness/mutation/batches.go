@@ -17,6 +17,15 @@ var batchMutations = []Mutation{
 		Test: "TestCallThatStoresNoValueExcludesEarlierWrites",
 	},
 	{
+		Name: "next-batch-follows-a-refused-one", File: "series.go",
+		Old: "err != nil || !stored.IsStored", New: "err != nil || false && !stored.IsStored",
+	},
+	{
+		Name: "series-ignores-the-order-of-calls", File: "series.go",
+		Old: "return isNamed && !slices.ContainsFunc(", New: "return isNamed || false && !slices.ContainsFunc(",
+		Test: "TestSeriesAppliesNoPatchAfterOneThatMayHaveBegunLater",
+	},
+	{
 		Name: "announcement-needs-one-sender", File: "batch.go",
 		Old: "members.Len() == thresholds.Vouch", New: "members.Len() == 1",
 		Test: "TestBatchHasOnlyVouchedAndUndecidedPatches",

@@ -17,6 +17,9 @@ import (
 // CountEmptyBallots counts the versions that repeat a lower one's value and table.
 const CountEmptyBallots = "ballots: empty ballots"
 
+// CountContinuedBallots counts the versions that follow another one in an exclusive ballot.
+const CountContinuedBallots = "ballots: further batches of a turn"
+
 // inflatedNumber is the term or round that a liar claims. No correct one comes near it.
 const inflatedNumber = 1 << 60
 
@@ -154,8 +157,8 @@ func (r *record) decodeTable(version wire.Version) requesttable.Table {
 	return table
 }
 
-// addProposedVersion records the version that a proposer is about to send.
-func (s *simulation) addProposedVersion(r *record, options register.StoreOptions) {
+// addProposedVersion records the version that a proposer is about to send. chosen has the last one whose Store it has completed.
+func (s *simulation) addProposedVersion(r *record, options register.StoreOptions, chosen ...wire.Version) {
 	if options.IsReplaced {
 		s.counts[CountReplacedWrites]++
 		return
@@ -167,8 +170,15 @@ func (s *simulation) addProposedVersion(r *record, options register.StoreOptions
 	if max(ballot.Term, ballot.Round) >= inflatedNumber/2 {
 		s.reportViolation(ViolationInflatedCounter, "a Store of %v has the ballot %v", r, ballot)
 	}
-	if ballot.IsExclusive() && slices.ContainsFunc(r.writes, func(w write) bool { return w.version.RecordBallot == ballot }) {
-		s.reportViolation(ViolationTwoWinners, "the exclusive ballot %v of %v has two versions", ballot, r)
+	for _, w := range slices.Backward(r.writes) {
+		if !ballot.IsExclusive() || w.version.RecordBallot != ballot {
+			continue
+		}
+		s.counts[CountContinuedBallots]++
+		if !slices.Contains(chosen, w.version) || !w.version.ETag().Less(options.Version.ETag()) {
+			s.reportViolation(ViolationTwoWinners, "the exclusive ballot %v of %v has a version that follows no chosen, lower one", ballot, r)
+		}
+		break
 	}
 	if history := s.getBallotHistory(r, options.Epoch); history != nil {
 		history.highestBallot = wire.SelectHigherBallot(history.highestBallot, ballot)

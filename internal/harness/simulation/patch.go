@@ -165,6 +165,7 @@ func (b *batch) sealValue(successor wire.Version) []byte {
 // to the history, as one conditional write that lies within all of its patches' calls. That implies their linearizability.
 func (s *simulation) checkPatches(r *record) {
 	deciders := map[*patchCall]*batch{}
+	latestStarts := map[wire.Version]int64{} // of the patches in each batch, and in the batches that directly precede it
 	for _, b := range r.batches {
 		_, isPublished := r.findValue(b.version)
 		if !isPublished && !r.hasTakenEffect(b.version) && !slices.ContainsFunc(r.patches, func(c *patchCall) bool { return c.result.Version == b.version }) {
@@ -177,7 +178,7 @@ func (s *simulation) checkPatches(r *record) {
 				s.reportViolation(ViolationNotLinearizable, "patch %d of %v has the outcome %+v, but it has another or its call returned %+v and %v",
 					slices.Index(r.patches, c), r, expected, c.result, c.progress.err)
 			}
-			if c.abandonedAt != 0 && c.abandonedAt < entry.startedAt {
+			if c.abandonedAt != 0 && c.abandonedAt < max(entry.startedAt, latestStarts[b.base]) {
 				s.reportViolation(ViolationNotLinearizable, "%v of %v applies a failed patch after one that began later", b.version, r)
 			}
 			deciders[c], entry.startedAt = b, max(entry.startedAt, c.startedAt)
@@ -185,6 +186,7 @@ func (s *simulation) checkPatches(r *record) {
 				entry.endedAt = min(entry.endedAt, c.endedAt)
 			}
 		}
+		latestStarts[b.version] = max(entry.startedAt, latestStarts[b.base])
 		if entry.endedAt < entry.startedAt {
 			s.reportViolation(ViolationNotLinearizable, "%v of %v has a patch that began after another had ended", b.version, r)
 		}

@@ -50,8 +50,14 @@ func (r *run) startPatchBurst(clients []*host, record *record, w workload) {
 		}
 	}
 	drawTimeout := func() time.Duration { return drawElement(r.random, 0, 0, 0, 300*time.Millisecond, 10*time.Second) }
-	schedule(3+r.random.IntN(5), spread, func(client *host) {
+	patchCount, paddingBytes := 3+r.random.IntN(5), 0
+	// Four of these fill a batch, so turns have series of them. Below 100 Mbit/s, their announcements take seconds.
+	if r.seed%3 == 0 && r.bottleneck.timePerByte <= 80*time.Nanosecond {
+		patchCount, paddingBytes = 3*patchCount, 14_000
+	}
+	schedule(patchCount, spread, func(client *host) {
 		c := client.newPatchCall(record)
+		c.paddingBytes = paddingBytes
 		c.isRefused = func(state uint64) bool { return state%100 < refusalPercent }
 		if r.seed%8 == 4 && !r.hasSmallTables() {
 			c.repetition = &repetition{id: r.random.Uint64() | 1}

@@ -29,7 +29,8 @@ type proposerCall struct {
 	*queuedCall
 	// currentStep is the register operation for which the call waits, or nil.
 	currentStep *execution
-	base        wire.Version   // of the last Prepare
+	base        wire.Version   // of the last Prepare, or of the next version of its ballot
+	chosen      wire.Version   // by the last Store that has succeeded
 	lastTicket  *ticketAnswers // only its lost requests are repeated
 	// lowestSeen is the lowest position among the record's floor at the call's start and the versions that the call has seen.
 	lowestSeen wire.Position
@@ -98,7 +99,7 @@ func (c *proposerCall) Store(id wire.RecordID, options register.StoreOptions) (r
 	if err := c.runBallotStep(stepStore, e, func() {
 		outcome = register.ErrOutcomeUnknown
 		if target == c.record {
-			c.host.sim.addProposedVersion(target, options)
+			c.host.sim.addProposedVersion(target, options, c.chosen)
 			target.addBase(options.Version, c.base)
 		} else if options.IsNew { // Any other Store of a chunk repeats a version that a read has returned.
 			c.host.sim.addProposedVersion(target, options)
@@ -106,6 +107,10 @@ func (c *proposerCall) Store(id wire.RecordID, options register.StoreOptions) (r
 		}
 	}); err != nil {
 		return register.StoreResult{}, register.SetOutcome(outcome, err)
+	}
+	if target == c.record && e.StoreResult.IsStored && !options.IsReplaced {
+		c.chosen = options.Version
+		c.base = options.Version
 	}
 	return e.StoreResult, nil
 }

@@ -153,7 +153,7 @@ func (a *adversary) inventTicketReply(request *wire.Request) *wire.TicketReply {
 		Outcome:         uint32(drawElement(a.random, requesttable.Applied, requesttable.Replaced, requesttable.Conflict)),
 	}
 	switch {
-	case request.Ticket.Action == wire.TicketCollect:
+	case request.Ticket.Action == wire.TicketCollect, request.Ticket.Action == wire.TicketCollectNext:
 		reply.State = wire.TicketHasTurn
 	case reply.State == wire.TicketRecorded:
 		reply.Version = requesttable.TruncateETag(reply.Version)

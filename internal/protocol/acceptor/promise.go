@@ -28,25 +28,27 @@ func (p *Partition) GetPromiseInTerm(record Record) wire.RecordBallot {
 // It promises the lowest shared ballot that is at least the current promise, and has at least the round of minimum.
 func (p *Partition) PromiseShared(record Record, minimum wire.RecordBallot) (wire.RecordBallot, wire.Status) {
 	minimum.Nonce = 0
-	return p.promiseNonce(record, minimum)
+	return p.promiseNonce(record, minimum, false)
 }
 
 // PromiseExclusive executes a Prepare. A repetition gets the same ballot, unless another writer has come between.
-func (p *Partition) PromiseExclusive(record Record, minimum wire.RecordBallot) (wire.RecordBallot, wire.Status) {
+//
+// With sharesRound, it promises minimum itself if that is higher only by its nonce. The members then agree on the ballot of
+// a writer that takes over a turn which another one has had on some of them. It suits only writers that a queue orders.
+func (p *Partition) PromiseExclusive(record Record, minimum wire.RecordBallot, sharesRound bool) (wire.RecordBallot, wire.Status) {
 	if !minimum.IsExclusive() {
 		return wire.RecordBallot{}, wire.StatusInvalid
 	}
-	return p.promiseNonce(record, minimum)
+	return p.promiseNonce(record, minimum, sharesRound)
 }
 
-// promiseNonce promises a ballot with the nonce of minimum. A change of the nonce takes a new round, unless minimum is
-// the higher ballot already. So the members agree on it even if some have promised another writer the same round.
-func (p *Partition) promiseNonce(record Record, minimum wire.RecordBallot) (wire.RecordBallot, wire.Status) {
+// promiseNonce promises a ballot with the nonce of minimum. A change of the nonce normally takes a new round.
+func (p *Partition) promiseNonce(record Record, minimum wire.RecordBallot, sharesRound bool) (wire.RecordBallot, wire.Status) {
 	if !p.HasFloor() {
 		return wire.RecordBallot{}, wire.StatusNoFloor
 	}
 	promise := p.GetPromiseInTerm(record)
-	if promise.Nonce != minimum.Nonce && !promise.Less(minimum) {
+	if promise.Nonce != minimum.Nonce && (!sharesRound || minimum.Less(promise)) {
 		if promise.Round == math.MaxUint64 {
 			return wire.RecordBallot{}, wire.StatusInvalid
 		}

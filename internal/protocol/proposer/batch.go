@@ -40,7 +40,11 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 	if c.collection == nil {
 		return nil
 	}
-	thresholds, senders := c.collection.Thresholds(), map[string]quorum.Set{}
+	if c.series.senders == nil {
+		c.series.senders = map[string]quorum.Set{}
+	}
+	thresholds, senders := c.collection.Thresholds(), c.series.senders
+	c.series.collectedBytes = 0
 	c.vouchCount = thresholds.Vouch
 	var answered quorum.Set
 	recordAnswer := func(answer *TicketAnswer) {
@@ -57,6 +61,7 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 			senders[string(sealed)] = members
 			if members.Len() == thresholds.Vouch {
 				vouched = append(vouched, sealed)
+				c.series.collectedBytes += len(sealed)
 			}
 		}
 	}
@@ -80,11 +85,12 @@ func (c *call) selectBatch(base wire.Version, table *requesttable.Table) (member
 		}
 	}
 	c.searchChunksFor(table, collected)
+	c.series.addBase(base)
 	for _, other := range collected {
 		if other.Kind != c.request.selectAnnouncementKind() || other.Generation != c.generation {
 			continue
 		}
-		if other.Kind == kindPatch && other.BaseID != base.ValueID() {
+		if other.Kind == kindPatch && !c.series.allowsPatch(&other, c.vouchCount) {
 			continue
 		}
 		if other.HasCopies && len(members) >= freeCount {
@@ -122,22 +128,29 @@ func (c *call) evaluateBatch(base register.ReadResult, table *requesttable.Table
 
 // applyPatches returns the effect for the call's own patch, and the members that it has decided.
 func (c *call) applyPatches(current register.ReadResult, slot wire.Version, members []batchMember) (Effect, []batchMember, error) {
-	var patches [][]byte
-	for _, member := range members {
-		patches = append(patches, member.patch)
-	}
 	ownIndex := c.findOwnIndex(members)
-	patches = slices.Insert(patches, ownIndex, c.request.Patch)
+	patches := slices.Insert(listPatches(members), ownIndex, c.request.Patch)
 	stored, outcomes, err := c.request.Batcher.ApplyPatches(current, slot, patches, ownIndex+1)
 	if err != nil {
 		return Effect{}, nil, err
 	}
 	effect := Effect{Stored: stored, Outcome: outcomes[ownIndex]}
-	outcomes = slices.Delete(outcomes, ownIndex, ownIndex+1)
+	return effect, assignOutcomes(members, slices.Delete(outcomes, ownIndex, ownIndex+1)), nil
+}
+
+func listPatches(members []batchMember) (patches [][]byte) {
+	for index := range members {
+		patches = append(patches, members[index].patch)
+	}
+	return patches
+}
+
+// assignOutcomes returns the first members, for which there are outcomes.
+func assignOutcomes(members []batchMember, outcomes []requesttable.Outcome) []batchMember {
 	for index, outcome := range outcomes {
 		members[index].outcome = outcome
 	}
-	return effect, members[:len(outcomes)], nil
+	return members[:len(outcomes)]
 }
 
 // isBatchUndecidedIn reports whether p may be added to a base with table. Another writer may have refused

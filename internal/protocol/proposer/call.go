@@ -110,8 +110,8 @@ type call struct {
 	delivered *proposal
 	// finalError, unless nil, is the error of a request with IsErrorFinal, which is then never evaluated again.
 	finalError *finalError
-	// failedChunkBallot is the last ballot in which members have refused a chunk.
-	failedChunkBallot wire.RecordBallot
+	// chunkBallot is the last ballot in which the call has sent a chunk.
+	chunkBallot wire.RecordBallot
 	// isDelegated says that another call may make the request take effect, as far as this one knows.
 	isDelegated bool
 	// needsExclusiveBallot says that a shared ballot has shown a base, whose value the request must read.
@@ -125,7 +125,8 @@ type call struct {
 	announcement     []byte        // encrypted; nil unless other writers may decide the request
 	announcedBaseIDs []uint64      // of a patch's announcements so far
 	collection       TicketAnswers // brings the other writers' announcements with the current turn; may be nil
-	vouchCount       int           // b+1, as of the last collection
+	series           series
+	vouchCount       int // b+1, as of the last collection
 }
 
 // finalError is an error of Request.Change, with the ETag that Change has seen.

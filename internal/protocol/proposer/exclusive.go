@@ -6,10 +6,11 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// writeExclusive uses an exclusive ballot. It sends at most one version: the base with the request's proposal,
-// or the base unchanged.
+// writeExclusive uses an exclusive ballot. It sends the base with the request's proposal, or the base unchanged.
+// Only continueSeries sends further versions.
 func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) {
 	base := prepared.Base
 	table, isValid := c.loadTable(base)
@@ -102,7 +103,7 @@ func (c *call) storeBase(prepared *register.PrepareResult, conclude func(registe
 		return nil, nil
 	}
 	base := prepared.Base
-	stored, err := c.storeVersion(prepared, register.StoreOptions{Version: base.Version, Value: base.Value, Table: base.Table}, nil)
+	stored, err := c.storeVersion(prepared, &register.StoreOptions{Version: base.Version, Value: base.Value, Table: base.Table}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -132,12 +133,16 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 		return nil, nil
 	}
 	c.lowerAnchor(prepared.Base.Version.Position())
-	stored, err := c.storeVersion(prepared, options, p)
+	options.KeepsTurn = p.effect.Stored != nil && c.hasBacklog()
+	stored, err := c.storeVersion(prepared, &options, p)
 	if err != nil {
 		return nil, err
 	}
 	if !stored.IsStored {
 		return c.handleContention(stored.Contention)
+	}
+	if options.KeepsTurn {
+		c.continueSeries(*prepared, p, options)
 	}
 	return p.getResult(), nil
 }
@@ -147,23 +152,32 @@ func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 	if p.effect.Stored != nil {
 		table.AddUnknownRequests(c.request.RestoredRequests, p.etag, c.request.TableCapacity.EntryCount)
 	}
-	addEntry := func(id uint64, outcome requesttable.Outcome, isAnchored bool) {
-		entry := requesttable.NewEntry(id, table.Serial, outcome, p.etag)
-		entry.IsAnchored = isAnchored
-		table.Entries = append(table.Entries, entry)
-	}
-	for _, member := range p.members {
-		addEntry(member.ID, member.outcome, !member.HasCopies)
-	}
+	addMemberEntries(table, p.members, p.etag)
 	if !c.request.isPlain() {
-		addEntry(c.id, p.effect.Outcome, !c.request.needsRetention())
+		addEntry(table, c.id, p.effect.Outcome, p.etag, !c.request.needsRetention())
 	}
-	table.RemoveFinished(c.request.FinishedRequests)
-	table.EvictEntries(c.request.TableCapacity.EntryCount)
+	c.pruneTable(table)
 	if p.effect.Stored != nil && !c.request.IsUnconditional {
 		table.LastConditional = p.etag.Position()
 	}
 	if p.effect.Stored != nil && c.request.RaisesHorizon {
 		table.RaiseHorizon(p.etag.Position())
 	}
+}
+
+func addMemberEntries(table *requesttable.Table, members []batchMember, etag wire.Version) {
+	for _, member := range members {
+		addEntry(table, member.ID, member.outcome, etag, !member.HasCopies)
+	}
+}
+
+func addEntry(table *requesttable.Table, id uint64, outcome requesttable.Outcome, etag wire.Version, isAnchored bool) {
+	entry := requesttable.NewEntry(id, table.Serial, outcome, etag)
+	entry.IsAnchored = isAnchored
+	table.Entries = append(table.Entries, entry)
+}
+
+func (c *call) pruneTable(table *requesttable.Table) {
+	table.RemoveFinished(c.request.FinishedRequests)
+	table.EvictEntries(c.request.TableCapacity.EntryCount)
 }

@@ -58,7 +58,7 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 	options.Minimum.Nonce = drawNonzero(c.env)
 	options.ConfirmsBase = c.request.NeedsStableBase || c.open != nil
 	options.FailureCount = c.contention.failureCount
-	options.EndsAtDecline = c.request.expectsOneETag() || c.ticket.state == ticketQueued
+	options.EndsAtDecline = c.request.expectsOneETag()
 	options.TicketID = c.ticket.id
 	options.MinTurn = c.ticket.computeMinTurn(c.contention.roundTime)
 	previousState := c.ticket.state
@@ -86,16 +86,21 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 	return prepared, c.checkGeneration(&prepared.Base)
 }
 
-// storeVersion sends the one version of a promised ballot. sent, unless nil, is the proposal that the version adds.
-func (c *call) storeVersion(prepared *register.PrepareResult, options register.StoreOptions, sent *proposal) (register.StoreResult, error) {
+// storeVersion completes options, and sends that version of a promised ballot.
+// sent, unless nil, is the call's own proposal that the version adds.
+func (c *call) storeVersion(prepared *register.PrepareResult, options *register.StoreOptions, sent *proposal) (register.StoreResult, error) {
 	options.Version.RecordBallot = prepared.Ballot
 	options.Version.TableDigest = wire.ComputeTableDigest(options.Table)
-	options.IsNew = true // An exclusive ballot has one version, and a plain write seals a new value for each attempt.
+	options.IsNew = true // An exclusive ballot repeats no version, and a plain write seals a new value for each attempt.
 	options.HasReaders = prepared.HasReaders
-	options.HighestRound = prepared.HighestRound
+	if options.KeepsTurn {
+		c.requestNextBatch()
+	} else { // A higher round would make the members refuse the ballot's next version.
+		options.HighestRound = prepared.HighestRound
+	}
 	options.Epoch = c.epoch
 	options.FailureCount = c.contention.failureCount
-	stored, err := runStep(c, c.env.Store, options)
+	stored, err := runStep(c, c.env.Store, *options)
 	if sent != nil && !errors.Is(err, register.ErrUnavailable) {
 		sent.lastVersion = options.Version
 		c.open = sent
@@ -104,6 +109,6 @@ func (c *call) storeVersion(prepared *register.PrepareResult, options register.S
 	if !stored.IsStored && prepared.Ballot.IsExclusive() {
 		c.ticket.hasFailedStore = true
 	}
-	c.ticket.recordStore(len(options.Value), stored.IsStored)
+	c.ticket.recordStore(len(options.Value), stored.IsStored && !options.KeepsTurn)
 	return stored, err
 }

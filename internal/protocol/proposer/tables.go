@@ -47,7 +47,7 @@ func (c *call) advanceSerial(table *requesttable.Table, base register.ReadResult
 
 // storeChunk moves requests from table to a chunk, if it has enough of them. A refusal leaves table as it is.
 func (c *call) storeChunk(prepared *register.PrepareResult, table *requesttable.Table, batchCount int) error {
-	if prepared.Ballot == c.failedChunkBallot { // It may send no second version to the chunk's address.
+	if prepared.Ballot == c.chunkBallot { // It may send no second version to the chunk's address.
 		return nil
 	}
 	chunk, remaining := table.NewChunk(c.request.Record, prepared.Ballot, batchCount, c.request.TableCapacity)
@@ -55,10 +55,9 @@ func (c *call) storeChunk(prepared *register.PrepareResult, table *requesttable.
 		return nil
 	}
 	stored, err := c.storeChunkVersion(chunk.ID, register.StoreOptions{Version: chunk.Version, Value: chunk.Value, IsNew: true})
+	c.chunkBallot = prepared.Ballot
 	if stored.IsStored {
 		*table = remaining
-	} else {
-		c.failedChunkBallot = prepared.Ballot
 	}
 	return err
 }

@@ -100,9 +100,9 @@ func (t *ticket) recordPrepare(prepared *register.PrepareResult) {
 }
 
 // recordStore saves a write its release, because the Store has removed its ticket.
-func (t *ticket) recordStore(valueBytes int, isStored bool) {
+func (t *ticket) recordStore(valueBytes int, hasEndedTurn bool) {
 	t.largestBytes = max(t.largestBytes, valueBytes)
-	if isStored {
+	if hasEndedTurn {
 		t.state = ticketAbsent
 	}
 }
@@ -128,7 +128,7 @@ func (c *call) computeEndPosition() wire.Position {
 
 func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) *wire.Request {
 	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
-	if action != wire.TicketRenew && action != wire.TicketRelease {
+	if action == wire.TicketWait || action == wire.TicketJoin || action == wire.TicketCollect {
 		arguments.Order = c.ticket.getOrder()
 		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()
@@ -146,6 +146,7 @@ func (c *call) beginTurn() {
 	t := &c.ticket
 	t.endRenewals()
 	c.collection = nil
+	c.series = series{}
 	if t.state != ticketQueued {
 		t.state = ticketOnlyTurn
 		return

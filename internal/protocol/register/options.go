@@ -93,6 +93,8 @@ type StoreOptions struct {
 	IsNew bool
 	// HasReaders makes the first copies of a small value arrive together, by Plan.StoreOffsets.
 	HasReaders bool
+	// KeepsTurn is copied into the requests. The caller may then send a higher version in the ballot once this one is chosen.
+	KeepsTurn bool
 	// IsReplaced only shows Value to a write quorum, which keeps nothing. Another write has replaced it already.
 	IsReplaced bool
 	// IsOriginal says that the caller has encrypted Value. The servers' journals then name it as the writer.

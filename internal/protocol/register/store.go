@@ -76,6 +76,7 @@ func (s *Store) addTarget() {
 	s.target.requested.highestRound = s.options.HighestRound
 	s.target.requested.isReplaced = s.options.IsReplaced
 	s.target.requested.isOriginal = s.options.IsOriginal
+	s.target.requested.keepsTurn = s.options.KeepsTurn
 	s.startAckWindow()
 	s.target.requested.isNew = s.options.IsNew
 	s.options.IsNew = false // A Start in another epoch follows the first Stores.

@@ -75,7 +75,7 @@ func (r *Replica) makePromise(
 	case !request.Cursor.IsZero():
 		reply.Promise = p.acceptor.GetPromise(record)
 	default:
-		reply.Promise, status = p.acceptor.PromiseExclusive(record, request.Minimum)
+		reply.Promise, status = p.acceptor.PromiseExclusive(record, request.Minimum, request.TicketID != 0 && !request.IsWriteBack)
 		if status == wire.StatusOK {
 			r.missedWrites.addPromise(now, request.Record, getHighestVersion(&committed.version, pending), request.TicketID)
 		}

@@ -26,6 +26,7 @@ const (
 	fieldPriority
 	fieldAsksHeldSerial
 	fieldAbsenceQueries
+	fieldKeepsTurn
 
 	// These two share a bit that only a Store uses, which servers of earlier releases ignore in other requests.
 	fieldAsksClocks       = fieldIsReplaced
@@ -86,6 +87,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(len(r.AbsenceQueries) > 0, fieldAbsenceQueries)
 	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
 	fields.addIf(r.IsBlind, fieldIsBlind)
+	fields.addIf(r.KeepsTurn, fieldKeepsTurn)
 	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
 	fields.addIf(r.AsksOutsideCopies, fieldAsksOutsideCopies)
 	return fields
@@ -176,6 +178,7 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 		r.AsksTermChanges = fields.contains(fieldAsksTermChanges)
 		r.AsksClocks = r.Kind.mayAskClocks() && fields.contains(fieldAsksClocks)
 		r.AsksHeldSerial = fields.contains(fieldAsksHeldSerial)
+		r.KeepsTurn = fields.contains(fieldKeepsTurn)
 		r.AsksLoad = fields.contains(fieldAsksLoad)
 		r.AsksMissedWrites = r.Kind == KindList && fields.contains(fieldAsksMissedWrites)
 		r.IsReplaced = !r.Kind.mayAskClocks() && r.Kind != KindList && fields.contains(fieldIsReplaced)

@@ -15,6 +15,8 @@ const (
 	// MaxCollectBytes bounds the announcements in one reply, with QueueItemOverheadBytes for each.
 	MaxCollectBytes        = 60 << 10
 	QueueItemOverheadBytes = 4
+	// MaxSeriesCount bounds the versions that one turn stores; see Request.KeepsTurn.
+	MaxSeriesCount = 8
 	// MaxLease bounds TicketRequest.Lease and Request.MinTurn. A server shortens a longer one.
 	MaxLease = 10 * time.Second
 	// MaxTicketWindow bounds the Window of a Ticket request. A server shortens a longer one.
@@ -33,7 +35,8 @@ const (
 	TicketRenew                       // extends the lease of an existing ticket
 	TicketRelease                     // removes the ticket, and ends its turn
 	// The remaining actions need a map that requires release 0.8.0.
-	TicketJoin // TicketWait, except that a full queue adds no ticket
+	TicketJoin        // TicketWait, except that a full queue adds no ticket
+	TicketCollectNext // TicketRenew; if the ticket has the turn, the reply has the announcements that are new to it
 )
 
 // TicketRequest holds the arguments of a Ticket request, besides Request.TicketID and Request.Window.
@@ -90,7 +93,7 @@ type TicketReply struct {
 func (c *codec) codeTicketRequest(r *Request) {
 	ticket := getControl(c, &r.Ticket)
 	c.codeMicroseconds(&r.Window)
-	codeEnum(c, &ticket.Action, TicketJoin)
+	codeEnum(c, &ticket.Action, TicketCollectNext)
 	for _, position := range []*Position{&ticket.Order, &ticket.EndPosition} {
 		c.codeVarint(&position.Counter)
 		c.codeVarint(&position.Sequence)

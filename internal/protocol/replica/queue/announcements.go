@@ -7,9 +7,11 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// The queue invites the patches of three batches, because a series collects each batch
+// a round trip before its Store, and an invitation takes another one.
 const (
-	maxWindowBytes = wire.MaxCollectBytes
-	maxWindowCount = wire.MaxBatchCount
+	maxWindowBytes = 3 * wire.MaxCollectBytes
+	maxWindowCount = 3 * wire.MaxBatchCount
 )
 
 // offer is the part of a ticket that lets the writer with the turn execute its request.
@@ -18,12 +20,13 @@ type offer struct {
 	announcement []byte // immutable; may be nil
 	patchBytes   int    // 0 unless the request is a patch
 	baseID       uint64 // of a patch's announcement
+	delivery     delivery
 	// Until awaitedUntil, the writer of another patch gets no turn while this one is invited. Without
 	// that wait, busy clients would answer each invitation too late, and every batch would be small.
 	awaitedUntil time.Duration
 }
 
-// offerList has the tickets that need a turn and can join a batch. Its window is the prefix that fits in one reply.
+// offerList has the tickets that need a turn and can join a batch. Its window is the prefix that is invited.
 type offerList struct {
 	tickets                  ticketList
 	totalBytes               int
@@ -87,6 +90,9 @@ func (q *queue) storeAnnouncement(t *ticket, arguments *wire.TicketRequest) {
 	addedBytes := len(arguments.Announcement) - len(t.announcement)
 	if len(arguments.Announcement) > 0 && q.budget.hasSpace(t.clientID, addedBytes) {
 		t.announcement = slices.Clone(arguments.Announcement)
+		if t.baseID != arguments.BaseID {
+			t.delivery = delivery{}
+		}
 		t.baseID = arguments.BaseID
 		q.budget.addBytes(t.clientID, addedBytes)
 	}
@@ -98,23 +104,28 @@ func (q *queue) recordVersion(version wire.Version) {
 		return
 	}
 	if version.ValueID() != q.newest.ValueID() {
-		q.awaited = nil
-		for _, t := range q.timers {
-			t.awaitedUntil = q.now + t.lease/4
-			t.isAwaited = false
-		}
-		for _, t := range q.offers.getWindow() {
-			q.markChanged(t)
-		}
+		q.inviteAgain()
 	}
 	q.newest = version
 }
 
-func (q *queue) hasValidAnnouncement(t *ticket) bool {
-	return t.announcement != nil && (t.patchBytes == 0 || t.baseID == q.newest.ValueID())
+// inviteAgain accompanies each change that makes announcements invalid.
+func (q *queue) inviteAgain() {
+	q.awaited = nil
+	for _, t := range q.timers {
+		t.awaitedUntil = q.now + t.lease/4
+		t.isAwaited = false
+	}
+	for _, t := range q.offers.getWindow() {
+		q.markChanged(t)
+	}
 }
 
-// isInvited reports whether t is a patch of the next batch that is not announced for the newest value.
+func (q *queue) hasValidAnnouncement(t *ticket) bool {
+	return t.announcement != nil && (t.patchBytes == 0 || t.baseID == q.newest.ValueID() || q.isValidInSeries(t))
+}
+
+// isInvited reports whether t is a patch of the next batches that has no valid announcement.
 func (q *queue) isInvited(t *ticket) bool { return t.isInWindow && !q.hasValidAnnouncement(t) }
 
 // awaitsAnnouncements reports whether the turn of first should wait for a larger batch.
@@ -134,11 +145,22 @@ func (q *queue) awaitsAnnouncements(first *ticket) bool {
 	return false
 }
 
-func (q *queue) collectAnnouncements(collector *ticket) (announcements [][]byte) {
+// collectAnnouncements returns the earliest valid announcements that fit in one reply to collector, which has the turn.
+func (q *queue) collectAnnouncements(collector *ticket, isFirstBatch bool) (announcements [][]byte) {
+	sent := delivery{nonce: q.turn.nonce, dueStoreCount: 1}
+	if !isFirstBatch {
+		sent.dueStoreCount = len(q.series.valueIDs) + 2
+	}
+	freeBytes := wire.MaxCollectBytes
 	for _, t := range q.offers.getWindow() {
-		if t != collector && q.hasValidAnnouncement(t) {
-			announcements = append(announcements, t.announcement)
+		if t == collector || !q.hasValidAnnouncement(t) || (!isFirstBatch && t.delivery.nonce == sent.nonce) {
+			continue
 		}
+		if freeBytes -= t.offerBytes; freeBytes < 0 || len(announcements) == wire.MaxBatchCount {
+			break
+		}
+		t.delivery = sent
+		announcements = append(announcements, t.announcement)
 	}
 	return announcements
 }

@@ -12,7 +12,7 @@ const (
 	minAdmittedCount = 32
 	// maxAdmittedCount and maxAdmittedBytes are what the batches of one second decide at a round trip of 30 ms.
 	maxAdmittedCount = 2048
-	maxAdmittedBytes = 16 * wire.MaxCollectBytes
+	maxAdmittedBytes = 24 * wire.MaxCollectBytes
 	// maxAdmittedWait is the wait of the first ticket. It covers the writers that need a turn each, and slow machines.
 	maxAdmittedWait = 2 * time.Second
 )

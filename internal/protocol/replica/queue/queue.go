@@ -27,6 +27,7 @@ type queue struct {
 	awaited            []*ticket // includes those for whose announcements the next turn waits
 
 	turn   turn
+	series series
 	newest wire.Version // the highest version that the server is known to hold
 	// lastStore finishes a ticket that arrives after the version which decides it. Its call has
 	// the result from other members, so the ticket would block this member's queue for its lease.
@@ -115,10 +116,13 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 		q.endTurn(request.TicketID)
 		q.removeTicket(t)
 		return &wire.TicketReply{}
-	case wire.TicketRenew:
+	case wire.TicketRenew, wire.TicketCollectNext:
 		if t != nil {
 			t.expiresAt = q.now + lease
 			q.updateTimer(t)
+		}
+		if arguments.Action == wire.TicketCollectNext {
+			return q.collectNextBatch(t)
 		}
 		return &wire.TicketReply{}
 	case wire.TicketWait, wire.TicketJoin:
@@ -177,7 +181,7 @@ func (q *queue) reportState(t *ticket, state wire.TicketState) *wire.TicketReply
 	}
 	if state == wire.TicketHasTurn && t.subscription.collects {
 		t.subscription.collects = false
-		reply.Announcements = q.collectAnnouncements(t)
+		reply.Announcements = q.collectAnnouncements(t, true)
 	}
 	t.subscription.reportedState = state
 	t.subscription.reportedValueID = q.newest.ValueID()

@@ -279,11 +279,12 @@ func TestRandomRequestsLeakNothing(t *testing.T) {
 				func() { f.sendPrepare(writer) },
 				func() { f.joinQueue(writer) },
 				func() { f.sendQuery() },
+				func() { f.storeBatch(number, number > 1, writer) },
 				func() { f.HandleSync(f.now, wire.RecordID{}, f.sendStore(number, number, writer)) },
 				func() { f.HandleCommit(f.now, wire.RecordID{}, f.sendStore(number, number, writer)) },
 				func() { f.advanceTime(time.Duration(number) * 10 * time.Millisecond) },
 				func() {
-					action, end := wire.TicketAction(random.IntN(5)), wire.Position{Counter: number}
+					action, end := wire.TicketAction(random.IntN(6)), wire.Position{Counter: number}
 					f.sendTicket(writer, wire.TicketRequest{
 						Action: action, EndPosition: end, Announcement: make([]byte, number*2700), PatchBytes: uint32(writer%2) * 16_000,
 					})

@@ -68,7 +68,9 @@ func (t *Table) updateQueue(now time.Duration, record wire.RecordID, creates boo
 	q.markFront()
 	q.runTimers()
 	change(q)
+	q.endSeriesWithTurn()
 	q.grantTurn()
+	q.endSeriesWithTurn()
 	q.markFront()
 	q.notifyTickets()
 	callbacks := q.callbacks
@@ -131,7 +133,7 @@ const (
 	StoreIgnored                // for any other reason
 )
 
-// HandleStore ends the turn of a Store's writer. The tickets that its version decides give up their turns for a while.
+// HandleStore ends the turn of a Store's writer, unless that keeps it. The tickets that its version decides give up their turns for a while.
 func (t *Table) HandleStore(now time.Duration, request *wire.Request, verdict StoreVerdict) {
 	if request.Kind != wire.KindStore || request.IsWriteBack || request.IsReplaced {
 		return
@@ -142,7 +144,9 @@ func (t *Table) HandleStore(now time.Duration, request *wire.Request, verdict St
 		t.mutex.Unlock()
 	}
 	t.updateQueue(now, request.Record, false, func(q *queue) {
-		q.endTurnOfNonce(request.Version.RecordBallot.Nonce, verdict == StoreAdmitted)
+		if !request.KeepsTurn || verdict == StorePreempted || !q.extendTurn(request.Version) {
+			q.endTurnOfNonce(request.Version.RecordBallot.Nonce, verdict == StoreAdmitted)
+		}
 		switch verdict {
 		case StorePreempted:
 			q.retireTickets(request.Version, request.Table)

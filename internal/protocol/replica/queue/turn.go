@@ -22,6 +22,7 @@ type turn struct {
 	// Until protectedUntil, the writer may have a write quorum of promises and be sending its Store. A
 	// preemption would leave that version on a part of the group, where it costs each reader further rounds.
 	protectedUntil time.Duration
+	minTurn        time.Duration // the duration of that protection
 }
 
 // heldPrepare is a Prepare that has arrived shortly before its turn.
@@ -46,11 +47,12 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 	}
 	q.endTurn(request.TicketID)
 	isUndecided := t == nil || t.needsTurn(q.now)
-	isFirst := len(first) == 0 || first[0] == t || (t == nil && q.abandonedCount >= minAbandonedCount)
+	isAbandoned := t == nil && q.abandonedCount >= minAbandonedCount
 	needsTicket := t == nil && !request.IsWriteBack && len(q.tickets)-len(q.ready) >= minHotTicketCount
+	isFirst := (len(first) == 0 && !needsTicket) || (len(first) > 0 && first[0] == t) || isAbandoned
 	isIdle := q.turn == turn{} && !q.hasSharedTurn && !q.awaitsAnnouncements(t)
-	if isIdle && isUndecided && isFirst && !needsTicket {
-		q.turn = turn{request.TicketID, nonce, q.now + minTurn}
+	if isIdle && isUndecided && isFirst {
+		q.turn = turn{request.TicketID, nonce, q.now + minTurn, minTurn}
 		return Execute
 	}
 	// Clients measure the round trip by their Queries.
@@ -80,7 +82,7 @@ func (q *queue) grantTurn() {
 	isProtected := q.hasSharedTurn || q.now < q.turn.protectedUntil
 	if len(first) > 0 && first[0].held != nil && !isProtected && !q.awaitsAnnouncements(first[0]) {
 		t := first[0]
-		q.turn = turn{t.id, t.held.nonce, q.now + t.held.minTurn}
+		q.turn = turn{t.id, t.held.nonce, q.now + t.held.minTurn, t.held.minTurn}
 		q.resumePrepare(t, Execute)
 	}
 	for _, t := range slices.Clone(q.held) {
