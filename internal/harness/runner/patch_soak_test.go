@@ -110,6 +110,11 @@ func (s *listSoak) readList(ctx context.Context, store listStore, key string) *l
 	return o
 }
 
+func (s *listSoak) replaceList(ctx context.Context, store *maskstore.Client, key string) {
+	o := &lists.Operation{Kind: lists.Replace}
+	s.record(ctx, "Put", key, o, func(ctx context.Context) (maskstore.Version, error) { return store.Put(ctx, key, encodeList(o.ID)) })
+}
+
 func (s *listSoak) appendWithPutIf(ctx context.Context, name string, store listStore, key string) {
 	if read := s.readList(ctx, store, key); len(read.List) > 0 {
 		o := &lists.Operation{Kind: lists.Append, After: read.List[len(read.List)-1]}
@@ -160,8 +165,7 @@ func (s *listSoak) runOperation(ctx context.Context, store *maskstore.Client, ra
 	case percent < 75:
 		s.appendWithPutIf(ctx, "PutIf", store, key)
 	case percent < 78:
-		o := &lists.Operation{Kind: lists.Replace}
-		s.record(ctx, "Put", key, o, func(ctx context.Context) (maskstore.Version, error) { return store.Put(ctx, key, encodeList(o.ID)) })
+		s.replaceList(ctx, store, key)
 	case percent < 78.3:
 		s.record(ctx, "Delete", key, &lists.Operation{Kind: lists.Delete}, func(ctx context.Context) (maskstore.Version, error) {
 			return store.Delete(ctx, key)

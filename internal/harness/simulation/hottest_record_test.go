@@ -33,7 +33,7 @@ var hottestWorkloads = []hotWorkload{
 		readRate: 200, patchRate: 1000, patchBytes: 200, stall: time.Second, measuredFrom: 5 * time.Second, allowsFailures: true,
 	}),
 	newHottestWorkload("stall-10s", 15*time.Second, hotWorkload{
-		readRate: 200, patchRate: 1000, patchBytes: 200, stall: 10 * time.Second, measuredFrom: 14 * time.Second, allowsFailures: true,
+		readRate: 200, patchRate: 300, patchBytes: 1200, stall: 10 * time.Second, measuredFrom: 14 * time.Second, allowsFailures: true,
 	}),
 	newHottestWorkload("patch-overload", 8*time.Second, hotWorkload{
 		readRate: 200, patchRate: 1000, patchBytes: 4000, measuredFrom: 2 * time.Second, allowsFailures: true,

@@ -7,8 +7,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-func makeHotReport(committed uint64, pending ...uint64) wire.Reply {
-	reply := makeReport(committed, pending...)
+func makeHotReport(committed uint64) wire.Reply {
+	reply := makeReport(committed)
 	reply.IsHot = true
 	reply.ValueBytes = 20_000
 	return reply

@@ -33,7 +33,7 @@ func (b RecordBallot) Less(other RecordBallot) bool { return b.Compare(other) < 
 // IsZero reports whether b is the zero RecordBallot.
 func (b RecordBallot) IsZero() bool { return b.Term|b.Round|b.Nonce == 0 }
 
-// IsExclusive reports whether b belongs to one writer, which sends only one version in it.
+// IsExclusive reports whether b belongs to one writer, which sends a version in it only once the last one is chosen.
 func (b RecordBallot) IsExclusive() bool { return b.Nonce != 0 }
 
 func (b RecordBallot) String() string { return fmt.Sprintf("%d.%d.%x", b.Term, b.Round, b.Nonce) }
