@@ -109,6 +109,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Placement](placement.md)
 - [Membership change](membership.md)
 - [The vote on maps](map-vote.md)
+- [Self-healing](self-healing.md), which is built but not switched on
 - [Two maps of one epoch, and the value key in the map](map-forks.md)
 - [A revoked server that is off counts toward every fence](stopped-members.md)
 - [Trust anchor, host state and revocation](trust-and-revocation.md)

@@ -106,9 +106,13 @@ type Map struct {
 	// SitesToRevoke names the sites that the last finished change has removed, and whose revocation follows its closing
 	// epoch. So every copy of the administrator's directory notices a missing revocation. It needs RequiresRelease8.
 	SitesToRevoke []string `json:"sites_to_revoke,omitempty"`
+	// AllowsAmendments lets repair agents replace dead servers. No command sets it yet; journal/self-healing.md
+	// lists what must be built first.
+	AllowsAmendments bool `json:"allows_amendments,omitempty"`
 	// Recovery is the document's extension line.
 	Recovery Recovery `json:"-"`
 
+	base              *Map // the authority's map that this one amends, or nil
 	signed            []byte
 	getWireForm       func() []byte
 	publicKey         ed25519.PublicKey
@@ -129,6 +133,7 @@ const mapExtensionFormat = 1
 // SignMap validates the exported fields of spec and returns a signed map that aliases none of them.
 func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
 	m := &spec
+	m.base = nil
 	m.RecordIDCheck, m.Servers, m.PreviousServers = slices.Clone(m.RecordIDCheck), slices.Clone(m.Servers), slices.Clone(m.PreviousServers)
 	m.History, m.ValueKeyID = slices.Clone(m.History), slices.Clone(m.ValueKeyID)
 	m.ForkedMemberships, m.Recovery = slices.Clone(m.ForkedMemberships), m.Recovery.clone()
@@ -166,23 +171,32 @@ func ParseMap(document []byte, key ed25519.PublicKey) (*Map, error) {
 	if cached := slot.Load(); cached != nil && cached.publicKey.Equal(key) && bytes.Equal(cached.signed, signed) {
 		return cached, nil
 	}
+	parse := parseAuthorityMap
+	if bytes.HasPrefix(signed, []byte(amendmentFormat.Header)) {
+		parse = parseAmendedMap
+	}
+	m, err := parse(signed, key)
+	if err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	slot.Store(m)
+	return m, nil
+}
+
+func parseAuthorityMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
 	m, format := &Map{}, mapFormat
 	if bytes.HasPrefix(signed, []byte(version1MapFormat.Header)) {
 		format = version1MapFormat
 	}
 	extension := mapExtension{mapExtensionFormat, &m.Recovery}
-	err = format.Parse(signed, key, m, &extension)
+	err := format.Parse(signed, key, m, &extension)
 	if err == nil && extension.Format != mapExtensionFormat {
 		err = fmt.Errorf("extension has format %d, expected %d", extension.Format, mapExtensionFormat)
 	}
 	if err == nil {
 		err = m.initialize(slices.Clone(signed), slices.Clone(key))
 	}
-	if err != nil {
-		return nil, fmt.Errorf("cluster map: %w", err)
-	}
-	slot.Store(m)
-	return m, nil
+	return m, err
 }
 
 // initialize validates the exported fields and sets all the others.
@@ -207,6 +221,9 @@ func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error)
 	m.placement = getPlacement(m.Membership(), m.thresholds, m.PartitionCount)
 	m.getWireForm = newWireFormCache(signed, m.UsesBallots())
 	digest := sha256.Sum256(signed)
+	if m.base != nil { // Any agent may sign a decided amendment.
+		digest = sha256.Sum256(signing.RemoveSignature(signed))
+	}
 	m.signed, m.publicKey = signed, publicKey
 	m.id = wire.MapID{Epoch: m.Epoch, Hash: binary.BigEndian.Uint64(digest[:])}
 	return nil

@@ -102,7 +102,7 @@ func (r *Recovery) ListSuspendedRecords() (records []wire.RecordID) {
 
 // IsPartitionSuspended reports whether partition is in SuspendedPartitions.
 func (r *Recovery) IsPartitionSuspended(partition uint32) bool {
-	return int(partition/8) < len(r.SuspendedPartitions) && r.SuspendedPartitions[partition/8]&(1<<(partition%8)) != 0
+	return hasBit(r.SuspendedPartitions, int(partition))
 }
 
 // IsAwaitingRestore reports whether the suspended partitions, if any, are those of a recovery, and not of an empty cluster.
@@ -135,11 +135,7 @@ func (r *Recovery) CountSuspendedPartitions() (count int) {
 
 // SuspendPartitions adds at least one partition to SuspendedPartitions.
 func (r *Recovery) SuspendPartitions(partitions []uint32) {
-	added := make([]byte, slices.Max(partitions)/8+1)
-	for _, partition := range partitions {
-		added[partition/8] |= 1 << (partition % 8)
-	}
-	r.SuspendedPartitions = mergeBitmaps(r.SuspendedPartitions, added)
+	r.SuspendedPartitions = mergeBitmaps(r.SuspendedPartitions, newBitmap(partitions))
 }
 
 func mergeBitmaps(a, b []byte) []byte {

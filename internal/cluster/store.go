@@ -187,7 +187,7 @@ func (s *storeState) mergeMap(next *Map) error {
 	if err := current.CheckSuccessor(next); err != nil {
 		return err
 	}
-	if next.Epoch == current.Epoch && !bytes.Equal(next.signed, current.signed) {
+	if next.Epoch == current.Epoch && !bytes.Equal(signing.RemoveSignature(next.signed), signing.RemoveSignature(current.signed)) {
 		return fmt.Errorf("%w: two maps have epoch %d", ErrConflict, next.Epoch)
 	}
 	if next.Epoch > current.Epoch {

@@ -139,7 +139,7 @@ func (s *Store) isDamagedFile(name string) bool {
 	if err != nil {
 		return false
 	}
-	if s.hasValidSignature(signed) {
+	if _, err := parseAmendedMap(signed, s.publicKey); err == nil || s.hasValidSignature(signed) {
 		return false // A map with an extension has more than signing.LineCount lines.
 	}
 	for lines := range slices.Chunk(slices.Collect(bytes.Lines(signed)), signing.LineCount) {

@@ -18,6 +18,8 @@ type Membership struct {
 type Transition struct {
 	// Stages begins with the placement that the groups started from. Each further stage moves them toward its own.
 	Stages []Stage `json:"stages,omitempty"`
+	// IsReplacement means that the servers which the last stage lacks stay in the cluster, and get their groups back.
+	IsReplacement bool `json:"replacement,omitempty"`
 }
 
 // Stage is the placement of some of a membership's servers.
@@ -29,14 +31,29 @@ type Stage struct {
 	StepCount int `json:"step_count,omitempty"`
 	// LeavingOrder, unless it is empty, holds the only servers that the stage replaces, the most urgent ones first.
 	LeavingOrder []ServerSet `json:"leaving_order,omitempty"`
+	// FrozenPartitions has a bit for each partition whose group the stage does not change.
+	FrozenPartitions []byte `json:"frozen_partitions,omitempty"`
 }
 
 // ServerSet has a bit for each server of a membership, in ascending order of ID.
 // A map's history has one for each stage of each epoch, so lists of IDs would be too large.
 type ServerSet []byte
 
-func (s ServerSet) contains(position int) bool {
-	return position/8 < len(s) && s[position/8]&(1<<(position%8)) != 0
+func (s ServerSet) contains(position int) bool { return hasBit(s, position) }
+
+func hasBit(bitmap []byte, index int) bool {
+	return index/8 < len(bitmap) && bitmap[index/8]&(1<<(index%8)) != 0
+}
+
+// newBitmap returns nil if partitions is empty.
+func newBitmap(partitions []uint32) (bitmap []byte) {
+	if len(partitions) > 0 {
+		bitmap = make([]byte, slices.Max(partitions)/8+1)
+	}
+	for _, partition := range partitions {
+		bitmap[partition/8] |= 1 << (partition % 8)
+	}
+	return bitmap
 }
 
 // sortedServers are the servers of a membership in the order of a ServerSet.
@@ -124,21 +141,27 @@ func (m Membership) StepToward(target []Server, leavingOrder ...[]Server) Member
 	for _, stage := range m.Transition.Stages {
 		encoded := after.encodeStage(before.decodeStage(stage))
 		encoded.StepCount = stage.StepCount
+		encoded.FrozenPartitions = stage.FrozenPartitions
 		stages = append(stages, encoded)
 	}
-	step, last := after.encodeStage(target, leavingOrder), stages[len(stages)-1]
+	next.Transition.Stages = appendStep(stages, after.encodeStage(target, leavingOrder))
+	return next
+}
+
+// appendStep modifies stages, so that each group takes one step of the kind that step describes.
+func appendStep(stages []Stage, step Stage) []Stage {
+	last := stages[len(stages)-1]
 	last.StepCount = 0
 	if len(stages) == 1 || !reflect.DeepEqual(step, last) {
 		stages = append(stages, step)
 	}
 	stages[len(stages)-1].StepCount++
-	next.Transition.Stages = stages
-	return next
+	return stages
 }
 
 // ListTargetServers returns Servers without those that the transition removes.
 func (m Membership) ListTargetServers() []Server {
-	if m.Transition.IsZero() {
+	if m.Transition.IsZero() || m.Transition.IsReplacement {
 		return m.Servers
 	}
 	return sortServers(m.Servers).decodeSet(m.Transition.Stages[len(m.Transition.Stages)-1].Servers)

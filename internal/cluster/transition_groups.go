@@ -18,6 +18,7 @@ type placedStage struct {
 	placement    *placement
 	indexes      []uint16 // parallel to placement.Servers
 	stepCount    int
+	frozen       []byte // see Stage.FrozenPartitions
 	limits       domainLimits
 	domains      []Domains // by server index
 	leavingOrder [][]bool  // by server index
@@ -33,6 +34,7 @@ func newTransitionRule(p *placement) *transitionRule {
 		placed := placedStage{
 			placement: getPlacement(Membership{Servers: servers}, p.thresholds, p.partitionCount),
 			stepCount: stage.StepCount,
+			frozen:    stage.FrozenPartitions,
 			domains:   domains,
 		}
 		placed.limits = placed.placement.rule.getLimits()
@@ -78,6 +80,9 @@ func (r *transitionRule) computeGroup(partition uint32, group []uint16) {
 		}
 		if stageIndex == 0 {
 			copy(group, target)
+		}
+		if hasBit(stage.frozen, int(partition)) {
+			continue
 		}
 		for range min(stage.stepCount, len(group)) {
 			r.replaceMember(stage, group, target)

@@ -27,6 +27,22 @@ func (c *Credentials) VerifyStatement(statement, certificate, signature []byte) 
 	if err := c.verifyChain(parsed, x509.ExtKeyUsageAny); err != nil {
 		return Identity{}, err
 	}
+	return verifySignature(parsed, statement, signature)
+}
+
+// VerifyStoredStatement is VerifyStatement for a host that has only the authority's key. It ignores the certificate's validity period.
+func VerifyStoredStatement(authorityKey ed25519.PublicKey, statement, certificate, signature []byte) (Identity, error) {
+	parsed, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	if !ed25519.Verify(authorityKey, parsed.RawTBSCertificate, parsed.Signature) {
+		return Identity{}, errors.New("the certificate is not from this cluster's authority")
+	}
+	return verifySignature(parsed, statement, signature)
+}
+
+func verifySignature(parsed *x509.Certificate, statement, signature []byte) (Identity, error) {
 	publicKey, isEd25519 := parsed.PublicKey.(ed25519.PublicKey)
 	if !isEd25519 || !ed25519.Verify(publicKey, slices.Concat([]byte(statementPrefix), statement), signature) {
 		return Identity{}, errors.New("the signature does not match the statement")

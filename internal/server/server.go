@@ -94,6 +94,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 		BootstrapMap:         store.Map(),
 		BootstrapRevocations: store.Revocations(),
 		PublicKey:            store.PublicKey(),
+		SignStatement:        credentials.SignStatement,
 		Logger:               s.logger,
 		ReplayWorkerCount:    min(runtime.GOMAXPROCS(0), maxReplayWorkerCount),
 	}

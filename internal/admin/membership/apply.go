@@ -95,14 +95,23 @@ func newChange(env remote.Environment, options Options) *change {
 // The only state that it needs is the map in env.Store, and every map is durable there before it is sent.
 // So calling Apply again resumes an interrupted change, also toward another target.
 func Apply(env remote.Environment, options Options) error {
-	c := newChange(env, options)
+	for {
+		// Agents may amend the map until the first step is signed. The change then plans again.
+		err := newChange(env, options).run()
+		if !errors.Is(err, cluster.ErrConflict) || !env.Store().Map().IsAmendment() || env.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (c *change) run() error {
 	if err := c.declareStoppedServers(); err != nil {
 		return err
 	}
 	if err := c.confirmCurrentMap(); err != nil {
 		return c.suggestStoppedFlag(err)
 	}
-	c.current = env.Store().Map()
+	c.current = c.env.Store().Map()
 	if err := c.finishOpenVote(); err != nil {
 		return err
 	}
@@ -134,7 +143,7 @@ func Apply(env remote.Environment, options Options) error {
 		if err := c.checkConflict(); err != nil { // A suspension may have ended during those requests.
 			return err
 		}
-		draft, err := planStep(c.current, c.Target, env.Store().Revocations(), failed)
+		draft, err := planStep(c.current, c.Target, c.env.Store().Revocations(), failed)
 		if err != nil {
 			return err
 		}

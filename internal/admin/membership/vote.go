@@ -73,7 +73,7 @@ func (c *change) decideMap(ownDraft []byte) (*cluster.Map, error) {
 	if err != nil || draft == nil {
 		return nil, err
 	}
-	return cluster.SignDraft(draft, c.SigningKey)
+	return c.current.SignDraft(draft, c.SigningKey)
 }
 
 // endStalledVote signs a map without a vote if no ballot succeeds, and reports whether a vote was open or stalled.

@@ -97,6 +97,9 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings agent.Report)
 		SuspendedRecords:   clusterMap.Recovery.ListSuspendedRecords(),
 		clusterMap:         clusterMap,
 	}
+	for _, server := range clusterMap.Membership().ListReplacedServers() {
+		report.ReplacedServers = append(report.ReplacedServers, server.ID)
+	}
 	report.SuspendedPartitionCount = clusterMap.Recovery.CountSuspendedPartitions()
 	report.Tolerance = computeTolerance(clusterMap, report.findHealthyServers(), func([]uint16) bool { return true })
 	report.Domains = domainloss.ComputeReport(clusterMap, report.findHealthyServers())

@@ -31,6 +31,8 @@ type Report struct {
 	GroupSize          int    `json:"group_size"`
 	WriteQuorum        int    `json:"write_quorum"`
 	MembershipChanging bool   `json:"membership_changing"`
+	// ReplacedServers have the IDs of those whose groups the repair agents move to spares.
+	ReplacedServers []string `json:"replaced_servers,omitempty"`
 	// BallotEpoch is the epoch in which the cluster switched to ballots, or 0 until its upgrade from 0.4.0 is finished.
 	BallotEpoch uint64 `json:"ballot_epoch"`
 	// Forked means that a server has shown another signed map of Epoch, or that reconcile has not finished.

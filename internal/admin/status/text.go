@@ -33,6 +33,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.MembershipChanging {
 		fmt.Fprintln(table, "A membership change is in progress.")
 	}
+	for _, id := range r.ReplacedServers {
+		fmt.Fprintf(table, "Spares replace %s, which is still in %d groups.\n", id, len(r.clusterMap.GetPartitionsOf(id)))
+	}
 	fmt.Fprintf(table, "Servers: %d active, %d recovering, %d unreachable.\n",
 		r.countServers(StateActive), r.countServers(StateRecovering), r.countServers(StateUnreachable))
 	fmt.Fprintf(table, "Tolerance: %v.\n", r.Tolerance)

@@ -54,7 +54,8 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 			s.counts[CountFaultyMembers]++
 			change.faultyMembersErr, err = err, nil
 		}
-		if change.isDone = err == nil; err != nil && change.host.err == nil {
+		isForcedFork := s.adversary.controlsAllVotes && (errors.Is(err, cluster.ErrFork) || errors.Is(err, cluster.ErrConflict))
+		if change.isDone = err == nil; err != nil && change.host.err == nil && !isForcedFork {
 			s.reportViolation(ViolationFailure, "the membership change failed: %v", err)
 		}
 	})

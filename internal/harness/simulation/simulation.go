@@ -20,6 +20,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/healing"
 )
 
 // maxEventCount ends a run that makes no progress in simulated time.
@@ -113,6 +114,7 @@ type simulation struct {
 	keptWriteCount    int                              // see getFinishedRequests
 	finishedRequests  []*requesttable.FinishedRequests // of all hosts
 	omitsValues       bool
+	healing           healing.Options // of the agents of drawRun
 	queues            queueSettings
 	trace             io.Writer
 

@@ -62,6 +62,7 @@ func (s *simulation) drawRun() *run {
 		PollInterval:        drawElement(s.random, 200*time.Millisecond, time.Second, time.Second, 2*time.Second),
 		AntiEntropyInterval: drawElement(s.random, 500*time.Millisecond, 3*time.Second, 10*time.Second, 10*time.Second),
 		AbandonedWriteAge:   drawElement(s.random, time.Millisecond, time.Millisecond, time.Second, 0),
+		Healing:             s.healing,
 		PageSize:            drawElement(s.random, 1, 2, 0),
 	}
 	// A seed with fewer liars draws several old disks, which the catch-up must mask without positions.
@@ -80,6 +81,10 @@ func (s *simulation) drawTopology() topology {
 	t := topology{faults: drawElement(s.random, 1, 1, 1, 1, 2, 2, 2, 3), partitionCount: drawElement(s.random, 1, 1, 2)}
 	t.groupSize = 4*t.faults + 1 + drawElement(s.random, 0, 0, 0, 1, 1, 2)
 	t.serverCount = t.groupSize + drawElement(s.random, 0, 0, 0, 1)
+	if t.allowsAmendments = s.healing.ReplaceAfter > 0; t.allowsAmendments {
+		t.serverCount += drawElement(s.random, 1, 2, 3)
+		t.partitionCount *= 2
+	}
 	return t
 }
 

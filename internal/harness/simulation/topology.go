@@ -24,12 +24,13 @@ type serverSet = quorum.Set
 
 // topology determines a cluster's first map.
 type topology struct {
-	faults         int
-	groupSize      int
-	serverCount    int // at least groupSize
-	siteCount      int // 0 gives each server a site of its own
-	partitionCount int
-	ballotEpoch    uint64
+	faults           int
+	groupSize        int
+	serverCount      int // at least groupSize
+	siteCount        int // 0 gives each server a site of its own
+	partitionCount   int
+	ballotEpoch      uint64
+	allowsAmendments bool
 }
 
 // initialMaps caches one map for each topology, because signing costs as much as a hundred messages.
@@ -52,6 +53,7 @@ func (t topology) getInitialMap() *cluster.Map {
 	}
 	spec := cluster.Map{ClusterID: "simulation", Epoch: 1, Faults: t.faults, GroupSize: t.groupSize, PartitionCount: t.partitionCount}
 	spec.BallotEpoch = t.ballotEpoch
+	spec.AllowsAmendments = t.allowsAmendments
 	spec.Release8Epoch = t.ballotEpoch
 	for index := range t.serverCount {
 		spec.Servers = append(spec.Servers, t.describeServer(index))

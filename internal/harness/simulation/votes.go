@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math"
+	"slices"
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -28,6 +29,7 @@ func (a *adversary) inventVote(c *call, selected strategy) *wire.VoteReply {
 		vote.Promise.Round = drawElement(a.random, vote.Promise.Round, math.MaxUint64)
 		vote.Proposal = drawElement(a.random, vote.Proposal, []byte("no proposal"))
 		vote.IsComplete = a.random.IntN(2) == 0
+		vote.ReachedServers = slices.Repeat([]bool{true}, len(c.request.Vote.ReachedServers))
 	}
 	return vote
 }

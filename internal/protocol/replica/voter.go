@@ -3,9 +3,11 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -37,7 +39,7 @@ type voterState struct {
 	proposal            []byte
 }
 
-func (r *Replica) handleVote(request *wire.Request, reply *wire.Reply) wire.Status {
+func (r *Replica) handleVote(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
 	vote := request.Vote
 	if vote == nil {
 		return wire.StatusInvalid
@@ -46,6 +48,9 @@ func (r *Replica) handleVote(request *wire.Request, reply *wire.Reply) wire.Stat
 	defer r.controlMutex.Unlock()
 	if status := r.checkMap(request.Map); status != wire.StatusOK {
 		return status
+	}
+	if count := len(vote.ReachedServers); count != 0 && count != len(r.Map().Servers) {
+		return wire.StatusInvalid
 	}
 	if vote.RejoiningBootID != 0 && vote.RejoiningBootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
@@ -63,14 +68,36 @@ func (r *Replica) handleVote(request *wire.Request, reply *wire.Reply) wire.Stat
 		_ = r.log.SaveSideFile(voteFileName, state.encode())
 	}
 	reply.Vote = &wire.VoteReply{
-		BootID:     r.bootID.Load(),
-		Promise:    state.promise,
-		IsComplete: state.completeDirectoryID == directoryID,
+		BootID:         r.bootID.Load(),
+		Promise:        state.promise,
+		IsComplete:     state.completeDirectoryID == directoryID,
+		ReachedServers: r.mergeReachedServers(now, vote),
 	}
 	if len(vote.Proposal) == 0 {
 		reply.Vote.Proposal = state.proposal
 	}
+	isEndorsable := vote.AmendmentDigest != [32]byte{} && r.Map().AllowsAmendments && r.options.SignStatement != nil
+	if endorsement := &reply.Vote.Endorsement; isEndorsable && state.acceptedBallot == vote.Ballot {
+		statement := cluster.FormatEndorsement(request.Map.Epoch, vote.AmendmentDigest)
+		endorsement.Certificate, endorsement.Signature = r.options.SignStatement(statement)
+	}
 	return wire.StatusOK
+}
+
+// mergeReachedServers records, by server ID, when some agent last reported an answer. The caller holds controlMutex.
+func (r *Replica) mergeReachedServers(now time.Duration, vote *wire.VoteRequest) (isReached []bool) {
+	if r.reachedAt == nil {
+		r.reachedAt = map[string]time.Duration{}
+	}
+	for index, hasAnswered := range vote.ReachedServers {
+		id := r.Map().Servers[index].ID
+		if hasAnswered {
+			r.reachedAt[id] = now
+		}
+		reachedAt, isKnown := r.reachedAt[id]
+		isReached = append(isReached, isKnown && now-reachedAt <= vote.ReachedWindow)
+	}
+	return isReached
 }
 
 func (s *voterState) applyRequest(vote *wire.VoteRequest, directoryID uint64) (hasChanged bool) {

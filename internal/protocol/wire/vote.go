@@ -1,6 +1,9 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // MaxProposalBytes bounds a signed proposal, which contains one map.
 const MaxProposalBytes = 5 << 20
@@ -23,8 +26,14 @@ type VoteRequest struct {
 	Ballot VoteBallot
 	// Proposal, unless it is empty, is signed for Ballot. The server accepts it if it promises Ballot.
 	Proposal []byte
+	// AmendmentDigest, unless it is zero, asks a server that accepts Proposal to endorse the amendment in it.
+	AmendmentDigest [32]byte
 	// RejoiningBootID, if it is the server's boot ID, makes the server a complete voter that has accepted Proposal.
 	RejoiningBootID uint64
+	// ReachedServers is empty, or parallel to the map's servers. It marks those that have just answered the sender.
+	ReachedServers []bool
+	// ReachedWindow, with ReachedServers, is how far back the same field of the reply reaches.
+	ReachedWindow time.Duration
 }
 
 // VoteReply is a server's state after a VoteRequest.
@@ -33,8 +42,12 @@ type VoteReply struct {
 	Promise VoteBallot
 	// Proposal is the last that the server has accepted. It is omitted if the request had one.
 	Proposal []byte
+	// Endorsement has a certificate and a signature if the server endorses VoteRequest.AmendmentDigest.
+	Endorsement Endorsement
 	// IsComplete is false if the server may have lost a vote with its disk.
 	IsComplete bool
+	// ReachedServers marks the servers that any agent has reported within VoteRequest.ReachedWindow.
+	ReachedServers []bool
 }
 
 func (c *codec) codeVoteBallot(ballot *VoteBallot) {
@@ -51,6 +64,9 @@ func (c *codec) codeVoteRequest(r *VoteRequest) {
 	c.codeVoteBallot(&r.Ballot)
 	c.codeUint64(&r.RejoiningBootID)
 	c.codeProposal(&r.Proposal)
+	c.codeFlags(&r.ReachedServers)
+	c.codeTime(&r.ReachedWindow)
+	c.codeArray(r.AmendmentDigest[:])
 }
 
 func (c *codec) codeVoteReply(r *VoteReply) {
@@ -58,4 +74,13 @@ func (c *codec) codeVoteReply(r *VoteReply) {
 	c.codeUint64(&r.BootID)
 	c.codeBool(&r.IsComplete)
 	c.codeProposal(&r.Proposal)
+	c.codeFlags(&r.ReachedServers)
+	c.codeEndorsement(&r.Endorsement)
+}
+
+func (c *codec) codeFlags(flags *[]bool) {
+	codeLength(c, flags, 1, MaxFrameBytes)
+	for index := range *flags {
+		c.codeBool(&(*flags)[index])
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/detection"
+	"pickett.example/maskstore/internal/repair/healing"
 	"pickett.example/maskstore/internal/repair/ownership"
 	"pickett.example/maskstore/internal/repair/positions"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -52,6 +53,9 @@ type Options struct {
 	PositionSigner positions.Signer
 	// AcceptsUnorderedDisks takes an unknown directory for the later one, if the entry of its server has no number.
 	AcceptsUnorderedDisks bool
+	// Healing, if it has a ReplaceAfter, replaces dead servers under a map that allows amendments. No configuration
+	// sets it yet; see journal/self-healing.md.
+	Healing healing.Options
 	// SaveOldDisks, if set, receives the servers at several sites that were activated on old disks.
 	// It must not block, and is called again until it reports that the finding is durable.
 	SaveOldDisks func(serverIDs []string) (isSaved bool)
@@ -151,6 +155,10 @@ func (a *Agent) Run() {
 	a.env.Go(a.runHeartbeats)
 	a.env.Go(a.runMissedWriteChecks)
 	a.env.Go(a.runVoterChecks)
+	if options := a.options.Healing; options.ReplaceAfter > 0 {
+		options.Logger = a.logger
+		a.env.Go(healing.New(a.env, options).Run)
+	}
 	if a.exchanger != nil {
 		a.env.Go(a.exchanger.Run)
 	}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/signing"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -23,6 +25,10 @@ func (t *tally) getProposal(reply *wire.VoteReply) cluster.Proposal {
 	proposal, isParsed := t.proposals[string(reply.Proposal)]
 	if !isParsed {
 		proposal, _ = t.Parent.ParseProposal(reply.Proposal)
+		// A liar could otherwise have the proposal of a stolen certificate decided.
+		if agent := proposal.Agent; agent != nil && (t.env.Store().IsRevoked(*agent) || agent.CheckValidity(time.Now()) != nil) {
+			proposal = cluster.Proposal{}
+		}
 		t.proposals[string(reply.Proposal)] = proposal
 	}
 	return proposal
@@ -97,4 +103,14 @@ func (t *tally) findOpenProposal() cluster.Proposal {
 		return cluster.Proposal{}
 	}
 	return highest
+}
+
+func (t *tally) listEndorsements() (endorsements []signing.Signature) {
+	for _, reply := range t.byVoter {
+		if reply != nil && len(reply.Endorsement.Certificate) > 0 {
+			endorsement := reply.Endorsement
+			endorsements = append(endorsements, signing.Signature{Certificate: endorsement.Certificate, Signature: endorsement.Signature})
+		}
+	}
+	return endorsements
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/signing"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -38,6 +39,8 @@ type Vote struct {
 	CountsIncompleteVoters bool
 	// IsStopped, if set, reports that a voter never answers again. It then supports every ballot.
 	IsStopped func(cluster.Server) bool
+	// Endorsements are those of the amendment that Decide has returned.
+	Endorsements []signing.Signature
 
 	env    remote.Environment
 	caller *remote.Caller
@@ -96,7 +99,12 @@ func (v *Vote) runBallot(ownDraft []byte, sign Signer) (draft []byte, err error)
 	if err != nil {
 		return nil, err
 	}
-	acceptances := v.collectReplies(wire.VoteRequest{Ballot: ballot, Proposal: signed}, func(*tally) bool { return true }, 0)
+	request := wire.VoteRequest{Ballot: ballot, Proposal: signed}
+	var isAmendment bool
+	request.AmendmentDigest, isAmendment = cluster.HashAmendmentDraft(draft)
+	// The liars among the first D voters may send invalid endorsements.
+	acceptances := v.collectReplies(request, func(*tally) bool { return !isAmendment }, remote.SilenceTimeout)
+	v.Endorsements = acceptances.listEndorsements()
 	v.raiseRound(ballot, acceptances)
 	if err := acceptances.requireDecision(); err != nil {
 		return nil, err
