@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -12,6 +14,16 @@ import (
 	"pickett.example/maskstore/internal/harness/network"
 	"pickett.example/maskstore/internal/testutil/clustertest"
 )
+
+func activateNewKey(t *testing.T, cluster *devcluster.Cluster) {
+	runKeyCommand := func(arguments ...string) []byte {
+		arguments = append(append([]string{"key"}, arguments...), "--config", cluster.AdminConfigPath())
+		return must(exec.CommandContext(t.Context(), clustertest.BuildBinary(t, "maskstore"), arguments...).Output())
+	}
+	var added struct{ ID string }
+	must(0, json.Unmarshal(runKeyCommand("add", "--json"), &added))
+	runKeyCommand("activate", added.ID)
+}
 
 func TestGetLastKnown(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Options{PartitionCount: 16})
@@ -47,6 +59,10 @@ func TestGetLastKnown(t *testing.T) {
 	}
 
 	cutServers(3)
+	activateNewKey(t, cluster) // The client must learn this map from the three servers, and not wait for the silent ones.
+	if _, err := client.GetLastKnown(t.Context(), "small"); err != nil {
+		t.Errorf("GetLastKnown under an outdated map returned %v", err)
+	}
 	for key := range values {
 		if record := waitForServers(key, 3); record.IsCurrent || record.ConfirmingServers != 3 {
 			t.Errorf("three servers returned %q with %+v, expected three confirmations and no proof", key, record.Freshness)

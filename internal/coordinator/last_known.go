@@ -116,7 +116,7 @@ func (r *lastKnownRead) collectPages(ctx context.Context, clusterMap *cluster.Ma
 			return replies
 		}
 		switch found, isFound := register.FindLastKnown(clusterMap.Thresholds(), replies); {
-		case found.IsCurrent:
+		case found.IsCurrent, r.Map() != clusterMap:
 			return replies
 		case isFound:
 			timer.Reset(gracePeriod - time.Since(startedAt))
