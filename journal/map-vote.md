@@ -37,3 +37,9 @@ All tests are in `internal/harness/simulation`. `-vote-seeds N` lengthens the se
 
 A map now costs three more round trips and two fsyncs on each voter. An agent sends each voter one request in 15 s.
 That interval was 10 s at first, which changed the schedule of `TestContendingEditsBesideFaultsBlockNoReads` and failed it. That test's limit holds in only 14 of 16 seeds without these requests, and in 13 with them.
+
+## A bug that the first tests missed
+
+A command that loses the vote publishes the winner's map. The first version then took that map for the one it had planned for, so a losing `cluster apply` signed its own step on top, with the wrong previous groups.
+That step skipped a fence. The seeds missed it, because they tested the vote without commands, and competing commands only with lying voters, where nobody loses.
+It was found by reading. `TestApplyThatLosesTheVoteSignsNoStepOfItsOwn` and `TestCompetingChangesDoNotFork` now fail without the fix.

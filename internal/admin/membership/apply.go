@@ -290,7 +290,8 @@ func (c *change) publish(next, previous cluster.Membership) error {
 	if err := c.signAndSend(spec); !errors.Is(err, cluster.ErrConflict) {
 		return err
 	}
-	if latest := c.env.Store().Map(); latest.Membership().Equal(next) && latest.PreviousMembership().Equal(previous) {
+	hasStep := func(m *cluster.Map) bool { return m.Membership().Equal(next) && m.PreviousMembership().Equal(previous) }
+	if latest := c.env.Store().Map(); hasStep(latest) && !hasStep(c.current) {
 		c.current = latest // Another process has finished the vote on this step.
 		return nil
 	}

@@ -29,7 +29,7 @@ func (c *change) signAndSend(spec cluster.Map) error {
 	if err != nil {
 		return err
 	}
-	next := own
+	parent, next := c.current, own
 	if c.current.RequiresRelease8() {
 		next, err = c.decideMap(own.GetDraft())
 	}
@@ -43,6 +43,7 @@ func (c *change) signAndSend(spec cluster.Map) error {
 	if err := c.sendMap(next); err != nil || next.ID() == own.ID() {
 		return err
 	}
+	c.current = parent // The caller has planned for that map, and checkConflict must notice the other change.
 	return fmt.Errorf("%w: the sites have decided on another map of epoch %d", cluster.ErrConflict, next.Epoch)
 }
 

@@ -138,11 +138,11 @@ func TestEveryFlawOfTheVoteCausesAFork(t *testing.T) {
 	}
 }
 
-// runForkingSeed lets two copies of the administrator's directory change the members at once, while every voter lies.
-func runForkingSeed(seed uint64) (hasForked bool, violation *Violation) {
+// runForkingSeed lets two copies of the administrator's directory change the members at once.
+func runCompetingChanges(seed uint64, doAllVotersLie bool) (hasForked bool, violation *Violation) {
 	s := newSimulation(seed, Options{Ballots: BallotsFromStart})
 	r := s.drawRun()
-	s.adversary.controlsAllVotes = true
+	s.adversary.controlsAllVotes = doAllVotersLie
 	r.duration += observationTime
 	var admins []*host
 	s.interceptMessage = s.followLatestMap
@@ -183,7 +183,7 @@ func runForkingSeed(seed uint64) (hasForked bool, violation *Violation) {
 func TestPromisesHoldWhileEveryVoterLies(t *testing.T) {
 	forkCount := uint64(0)
 	for seed := range *voteSeedCount / 2 {
-		hasForked, violation := runForkingSeed(seed)
+		hasForked, violation := runCompetingChanges(seed, true)
 		if violation != nil {
 			t.Error(violation)
 		}
@@ -193,5 +193,13 @@ func TestPromisesHoldWhileEveryVoterLies(t *testing.T) {
 	}
 	if t.Logf("%d seeds fork", forkCount); forkCount < *voteSeedCount/10 {
 		t.Errorf("%d of %d seeds fork, expected a fifth", forkCount, *voteSeedCount/2)
+	}
+}
+
+func TestCompetingChangesDoNotFork(t *testing.T) {
+	for seed := range *voteSeedCount / 4 {
+		if hasForked, violation := runCompetingChanges(seed, false); hasForked || violation != nil {
+			t.Errorf("seed %d forks: %t, and has the violation %v", seed, hasForked, violation)
+		}
 	}
 }

@@ -58,6 +58,32 @@ func TestApplyFinishesAnOpenVoteBeforeItPlans(t *testing.T) {
 	s.require(s.hasFirstValueKey(), "the decided map was not published")
 }
 
+// The loser has planned its step for the old groups, so on top of the winner's it would replace two members at once.
+func TestApplyThatLosesTheVoteSignsNoStepOfItsOwn(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.startDefaultAgent()
+	startApply := func(joining *server, store *cluster.Store) *command {
+		joining.provision(false)
+		target := append(slices.Clone(s.initialMap.Servers[:s.departing.index]), joining.Server)
+		c := &command{host: s.addHost(pki.RoleAdmin, store)}
+		c.host.Go(func() {
+			c.err = membership.Apply(c.host, membership.Options{Target: target, SigningKey: signingKey})
+			c.isDone = true
+		})
+		return c
+	}
+	winner, loser := startApply(s.servers[10], s.adminStore.CloneInMemory()), startApply(s.servers[11], s.adminStore)
+	delay := s.addRule(holdMessage, func(m message) bool {
+		return m.host == loser.host && m.request.Vote != nil && m.request.Vote.Ballot.Round > 0
+	})
+	s.addRule(dropMessage, func(m message) bool { return m.host == winner.host && m.request.Map.Epoch > s.initialMap.Epoch })
+	s.waitUntil("the winner signs", func() bool { return winner.host.store.Map().Epoch > s.initialMap.Epoch })
+	s.removeRule(delay)
+	err := s.waitForCommand(loser)
+	s.require(errors.Is(err, cluster.ErrConflict), "the loser returned %v, expected %v", err, cluster.ErrConflict)
+	s.require(s.adminStore.Map().ID() == winner.host.store.Map().ID(), "the loser has epoch %d, expected the winner's map", s.adminStore.Map().Epoch)
+}
+
 func TestLiarsReviveNoProposalThatOnlyTheyHave(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	s.interruptKeyActivation(s.liars...)

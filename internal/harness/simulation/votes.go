@@ -40,10 +40,21 @@ func (s *server) joinVoters() {
 }
 
 // followLatestMap keeps adminStore current for the checker, while other hosts sign maps.
+// It also requires that a map which moves groups fences those of its parent.
 func (s *simulation) followLatestMap(m message) {
-	if sent := m.host.store.Map(); sent.Epoch > s.adminStore.Map().Epoch {
-		if _, err := s.adminStore.InstallMap(sent.Signed()); err != nil {
-			s.reportViolation(ViolationFailure, "%s has an invalid map: %v", m.host.name, err)
+	parent, sent := s.adminStore.Map(), m.host.store.Map()
+	if sent.Epoch <= parent.Epoch {
+		return
+	}
+	if _, err := s.adminStore.InstallMap(sent.Signed()); err != nil {
+		s.reportViolation(ViolationFailure, "%s has an invalid map: %v", m.host.name, err)
+	}
+	if !sent.IsDerivedFrom(parent) || sent.PreviousMembership().Equal(parent.Membership()) {
+		return
+	}
+	for partition := range uint32(sent.PartitionCount) {
+		if getServerSet(s.getGroup(sent, partition)...) != getServerSet(s.getGroup(parent, partition)...) {
+			s.reportViolation(ViolationFailure, "epoch %d moves partition %d, and names another previous group", sent.Epoch, partition)
 		}
 	}
 }
