@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/util/clock"
 	"pickett.example/maskstore/internal/util/prefetch"
@@ -17,19 +16,9 @@ import (
 // The first caller to submit an operation leads the batch. If the client is busy, the leader yields once, which lets
 // the callers that are ready to run join. On an idle processor the yield returns at once. See journal/client-batching.md.
 //
-// A saturated client whose servers are near, or whose requests queue anyway, works in rounds. From the start of a batch until its lookups are
-// answered, all replies, ticks and new calls wait. One goroutine then delivers the replies, runs the ticks, yields
-// to the callers that have finished, and starts the next batch. See journal/client-rounds.md.
-
-const (
-	// A queueing delay below minBatchDelay is ordinary jitter.
-	minBatchDelay = 2 * time.Millisecond
-	// maxBatchDelay bounds what the rounds add to one exchange with distant servers.
-	maxBatchDelay   = 10 * time.Millisecond
-	minRoundTimeout = time.Millisecond
-	// maxRoundTimeout bounds a round on a local network.
-	maxRoundTimeout = 100 * time.Millisecond
-)
+// A saturated client whose servers are near, or whose requests queue anyway, works in rounds. From the start of a batch
+// until its lookups are answered, all replies, ticks and new calls wait. One goroutine then delivers the replies, runs
+// the ticks, yields to the callers that have finished, and starts the next batch. See journal/client-rounds.md.
 
 // roundPhase says who leads the next batch.
 type roundPhase uint32
@@ -51,6 +40,7 @@ type batcher struct {
 	roundTimeout atomic.Int64  // of the latest saturated plan
 	roundCount   atomic.Uint32
 	roundTimer   clock.Timer
+	awaited      []*server // by the open round
 	batchReads   readBatch
 	dueJobs      []*job // their timers have fired during the round
 
@@ -58,43 +48,6 @@ type batcher struct {
 }
 
 func (s *scheduler) getPhase() roundPhase { return roundPhase(s.phase.Load()) }
-
-// recordQueueing follows the ranking of a saturated client.
-func (s *scheduler) recordQueueing(r *ranking) {
-	s.queueingDelay.Store(int64(r.getQueueingDelay()))
-	s.hasBacklog.Store(r.hasBacklog())
-	s.roundTimeout.Store(int64(r.chooseRoundTimeout()))
-}
-
-// chooseRoundTimeout returns how long a round may stay open, or 0 for no rounds. Requests that would only wait in a queue
-// may as well wait in the client, so rounds need a queue or a local network. The b slowest members have no effect on it.
-func (r *ranking) chooseRoundTimeout() time.Duration {
-	delay := r.getQueueingDelay()
-	switch routeDelay := r.findBaseRoundTrip(r.thresholds.WriteQuorum); {
-	case delay < minBatchDelay && !r.isLocal():
-		return 0
-	case routeDelay < max(delay/2, minFollowUpRoundTrip) && delay < slowJobTime:
-		return min(max(2*r.findTimeout(r.thresholds.WriteQuorum), minRoundTimeout), maxRoundTimeout)
-	default: // Such rounds end by their timeout, and an exchange waits for one at each end.
-		return min(delay, maxBatchDelay) / 2
-	}
-}
-
-// findAwaitedMembers returns the members on which a plan relies. The b slowest ones never delay a round.
-func (r *ranking) findAwaitedMembers(isNarrow bool) quorum.Set {
-	count := r.thresholds.WriteQuorum
-	if isNarrow {
-		count = r.thresholds.Exclusion
-	}
-	return r.findFirstMembers(count)
-}
-
-func (r *ranking) findFirstMembers(count int) (members quorum.Set) {
-	for _, member := range r.order[:count] {
-		members.Add(int(member))
-	}
-	return members
-}
 
 // requestFlush lets the requests that replies caused, such as a write's Store and Commit, travel
 // with the next batch if that is about to start or a round is open. It ends a round that is complete.
@@ -136,6 +89,7 @@ func (s *scheduler) endRound() {
 		return
 	}
 	s.roundCount.Add(1)
+	s.recordRoundMisses()
 	s.deliverRound()
 	s.engine.options.Yield(s.boundStartBatch)
 }
@@ -232,15 +186,7 @@ func (s *scheduler) startJobsLocked(leadsRounds, batchesReads bool) {
 // A round that awaits no request, and only continues the reads of earlier ones, ends with the next reply or call.
 func (s *scheduler) openRoundLocked(unflushed []*server, timeout time.Duration) (isOpen bool) {
 	hasReads := len(s.batchReads.activeSlots) > 0
-	if timeout == 0 && !hasReads {
-		return false
-	}
-	for _, server := range unflushed {
-		if timeout > 0 && server.isAwaited.Load() {
-			isOpen = s.round.Await(server.peer) || isOpen
-		}
-	}
-	if !isOpen && !hasReads {
+	if isAwaiting := timeout > 0 && s.awaitServers(unflushed); !isAwaiting && !hasReads {
 		return false
 	}
 	s.phase.Store(uint32(roundOpen))

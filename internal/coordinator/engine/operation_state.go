@@ -7,52 +7,51 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// operationState is a register operation and its buffers. It is large, so executions pass it on.
+// operationState is a register operation. Those are large, so executions pass them on.
 type operationState struct {
-	operation register.Operation // read, prepare or store
-	read      register.Read
-	// These are nil until a job needs them, because most states only ever run reads.
-	prepare *register.Prepare
-	store   *register.Store
-
-	buffers planBuffers
+	operation register.Operation // the only one of the next three that is not nil
+	read      *register.Read
+	prepare   *register.Prepare
+	store     *register.Store
 }
 
-var statePool = sync.Pool{New: func() any { return new(operationState) }}
+// Each type has its own pool, so that a job gets an operation that is still in the cache of this core.
+var (
+	readPool    = sync.Pool{New: func() any { return new(register.Read) }}
+	preparePool = sync.Pool{New: func() any { return new(register.Prepare) }}
+	storePool   = sync.Pool{New: func() any { return new(register.Store) }}
+)
 
 // acquireState gives e the operation of its job, ready to start.
 func (e *execution) acquireState() {
-	j, s := e.job.Load(), statePool.Get().(*operationState)
-	switch {
+	switch j := e.job.Load(); {
 	case j.prepareOptions != nil:
-		if s.prepare == nil {
-			s.prepare = new(register.Prepare)
-		}
-		s.prepare.Reset(j.record, *j.prepareOptions)
-		s.operation = s.prepare
+		e.prepare = preparePool.Get().(*register.Prepare)
+		e.prepare.Reset(j.record, *j.prepareOptions)
+		e.operation = e.prepare
 	case j.storeOptions != nil:
-		if s.store == nil {
-			s.store = new(register.Store)
-		}
-		s.store.Reset(j.record, *j.storeOptions)
-		s.operation = s.store
+		e.store = storePool.Get().(*register.Store)
+		e.store.Reset(j.record, *j.storeOptions)
+		e.operation = e.store
 	default:
-		s.read.Reset(j.record, j.readOptions)
-		s.operation = &s.read
+		e.read = readPool.Get().(*register.Read)
+		e.read.Reset(j.record, j.readOptions)
+		e.operation = e.read
 	}
-	e.operationState = s
 }
 
 // releaseState resets the operation, so that the pool keeps no value alive.
 func (e *execution) releaseState() {
-	switch operation := e.operation.(type) {
-	case *register.Read:
-		operation.Reset(wire.RecordID{}, register.ReadOptions{})
-	case *register.Prepare:
-		operation.Reset(wire.RecordID{}, register.PrepareOptions{})
-	case *register.Store:
-		operation.Reset(wire.RecordID{}, register.StoreOptions{})
+	switch {
+	case e.prepare != nil:
+		e.prepare.Reset(wire.RecordID{}, register.PrepareOptions{})
+		preparePool.Put(e.prepare)
+	case e.store != nil:
+		e.store.Reset(wire.RecordID{}, register.StoreOptions{})
+		storePool.Put(e.store)
+	default:
+		e.read.Reset(wire.RecordID{}, register.ReadOptions{})
+		readPool.Put(e.read)
 	}
-	statePool.Put(e.operationState)
-	e.operationState = nil
+	e.operationState = operationState{}
 }

@@ -167,3 +167,29 @@ func TestUnsaturatedOrDistantClientHasNoRounds(t *testing.T) {
 		requireEqual(t, "phase", f.scheduler.getPhase(), noRound)
 	}
 }
+
+func TestMembersThatDropOnlySomeLookupsSoonDelayNoRound(t *testing.T) {
+	f := newRoundFixture(t)
+	for _, link := range f.links[5:7] {
+		link.alter = func(request *wire.Request, _ *wire.Reply) time.Duration {
+			if request.Record != (wire.RecordID{}) {
+				return dropReply
+			}
+			return 0
+		}
+	}
+	slowCount := 0
+	for range 100 {
+		var reads []*testOperation
+		for _, record := range []wire.RecordID{{}, {4: 1}} {
+			f.planner.recordContention(record, true, loadSaturated) // The read asks every member.
+			reads = append(reads, f.startOperation(&testOperation{Operation: Operation{Record: record}}, DefaultTimeout))
+		}
+		f.requireValue(reads[0], "old")
+		f.requireValue(reads[1], "old")
+		if reads[1].latency >= minRoundTimeout {
+			slowCount++
+		}
+	}
+	expectBetween(t, "the number of rounds that have timed out", slowCount, 1, maxRoundMissCount)
+}

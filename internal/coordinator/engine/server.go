@@ -18,6 +18,8 @@ type server struct {
 	frames          rpc.Frames
 	hasAwaitedFrame bool
 
+	roundMisses
+
 	isUnflushed           atomic.Bool  // listed in scheduler.unflushed
 	isAwaited             atomic.Bool  // a plan relies on its unflushed lookups
 	missScore             atomic.Int32 // see recordMisses

@@ -79,6 +79,9 @@ func (r *Round) Await(p *Peer) (isAwaited bool) {
 	return true
 }
 
+// IsAwaitedByRound reports whether p keeps its Round incomplete.
+func (p *Peer) IsAwaitedByRound() bool { return p.awaitedID.Load() != 0 }
+
 // IsComplete reports whether no reply is awaited.
 func (r *Round) IsComplete() bool { return r.awaitedCount.Load() == 0 }
 
