@@ -61,6 +61,11 @@ func testReleasedRecordsTokensAndHistoryOpenWhole(t *testing.T, r release) {
 	_, err = client.PutIf(f.ctx, "edited", version, []byte("third"))
 	requireNoError(t, err)
 	f.requireOutput("Records written: 0.", "fleet", "publish")
+
+	// The first publication after the upgrade moves the three hosts' updates to reserved records.
+	f.finishUpgrade()
+	f.requireOutput("Records written: 3.", "fleet", "publish")
+	f.requireOutput("Records written: 0.", "fleet", "publish")
 }
 
 func TestReleasedChartsKeepTheirIDsAndLedgers(t *testing.T) {

@@ -96,6 +96,7 @@ func TestRestoreRepeatsAnErasureThatOnlyTheBackupHas(t *testing.T) {
 	c, f := startArchivedCluster(t)
 	const key = "Patient/1/note"
 	f.putArchivedValue(key, "erased")
+	c.cli.putValue("Patient/2/note", "kept") // A backup without a record ends no suspension.
 	copies := c.copyDisks()
 	c.cli.requireExit(0, "erase", "--patient", "1", "--yes")
 	backupPath := filepath.Join(t.TempDir(), "backup")

@@ -1,6 +1,7 @@
 package provision_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,10 @@ func TestRemovedSiteLosesAccess(t *testing.T) {
 		c.expectAccess(configPath, server, false)
 	}
 	c.expectRecord("key")
+	if sites := c.Map().SitesToRevoke; !slices.Equal(sites, []string{servers[0].Site}) { // s3erase-2
+		t.Errorf("the closing map's SitesToRevoke is %q, expected %q", sites, servers[0].Site)
+	}
+	c.runCommand(0, "cluster", "apply", inventoryFlag)
 	c.expectText(c.runFailingCommand(1, "cluster", "apply", "--inventory", c.writeInventory(servers)), "is revoked permanently")
 }
 
