@@ -29,6 +29,9 @@ func (s *Store) ReadLastKnown(ctx context.Context, key string, limit *MemoryLimi
 		return Record{}, Freshness{}, err
 	}
 	record, err := s.openRecord(ctx, id, key, register.ReadResult{Version: found.Version, Value: found.Value}, limit)
+	if err == nil {
+		err = s.checkOpen(record)
+	}
 	if err != nil {
 		return Record{}, Freshness{}, err
 	}

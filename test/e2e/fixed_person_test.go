@@ -104,6 +104,7 @@ func TestClosedChartIsWithheldAndStaysClosed(t *testing.T) {
 			requireSubstrings(t, body, "chart_closed")
 		}
 		requireClosed(c.client.GetVersion(t.Context(), noteKey, earlier))
+		requireClosed(c.client.GetLastKnown(t.Context(), noteKey))
 		requireClosed(c.client.ListChart(t.Context(), "1"))
 	}
 	for record, err := range c.client.Watch(t.Context(), listKey, maskstore.Version{}) {
