@@ -160,11 +160,7 @@ func (m *erasureModel) readRecords() {
 
 // eraseRecord may overlap a write. Unless every member gets the erasure, the command crashes.
 func (m *erasureModel) eraseRecord() {
-	var err error
-	m.erasure, err = m.adminStore.Map().SignErasure(m.record.id, signingKey)
-	m.require(err == nil, "sign the erasure: %v", err)
-	m.addGivenVersion(m.record, write{version: m.erasure})
-	m.record.beginAccess(kindWrite).version = m.erasure.ETag()
+	m.signErasure()
 	admin := m.addHost(pki.RoleAdmin, m.adminStore)
 	if m.drawBool(0.7) {
 		missed := drawSample(m.random, m.servers[:10], 1+m.random.IntN(9))
@@ -233,4 +229,34 @@ func (m *erasureModel) checkConvergence() {
 	}
 	m.require(m.runUntil(time.Minute, hasConverged), "%d correct servers hold the erasure", m.countHolders())
 	m.requireRead(m.erasure)
+}
+
+func (m *erasureModel) signErasure() {
+	var err error
+	m.erasure, err = m.adminStore.Map().SignErasure(m.record.id, signingKey)
+	m.require(err == nil, "sign the erasure: %v", err)
+	m.addGivenVersion(m.record, write{version: m.erasure})
+	m.record.beginAccess(kindWrite).version = m.erasure.ETag()
+}
+
+// The agents find the only copy of an interrupted erasure, although no client reads the record.
+func TestAgentsCompleteAnErasureThatOneMemberHolds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		m := newErasureModel(t, seed)
+		m.signErasure()
+		admin, holder := m.addHost(pki.RoleAdmin, m.adminStore), drawElement(m.random, m.correct...)
+		missed := slices.DeleteFunc(slices.Clone(m.servers[:10]), func(s *server) bool { return s == holder })
+		m.interruptLink(dropMessage, link{from: admin, to: missed})
+		admin.newRead(m.record, register.ReadOptions{Erasure: &m.erasure}).start(0)
+		m.runFor(500 * time.Millisecond)
+		admin.stop()
+		if seed%2 == 0 { // The others have lost it. No agent treats a committed version as an abandoned write.
+			m.allowsLostWrites = true
+			holder.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindCommit, Record: m.record.id, Version: m.erasure})
+		}
+		m.require(m.countHolders() == 1, "%d correct servers hold the erasure, expected 1", m.countHolders())
+		isComplete := m.runUntil(10*time.Minute, func() bool { return m.countHolders() == len(m.correct) })
+		m.require(isComplete, "%d of %d correct servers hold the erasure", m.countHolders(), len(m.correct))
+	}
 }
