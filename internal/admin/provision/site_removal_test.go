@@ -21,7 +21,8 @@ func TestRemovedSiteLosesAccess(t *testing.T) {
 		c.expectAccess(configPath, server, false)
 	}
 	c.expectRecord("key")
-	if sites := c.Map().SitesToRevoke; !slices.Equal(sites, []string{servers[0].Site}) { // s3erase-2
+	_, store := c.openAdminStore()
+	if sites := store.Map().SitesToRevoke; !slices.Equal(sites, []string{servers[0].Site}) { // s3erase-2
 		t.Errorf("the closing map's SitesToRevoke is %q, expected %q", sites, servers[0].Site)
 	}
 	c.runCommand(0, "cluster", "apply", inventoryFlag)
