@@ -68,6 +68,9 @@ An entry describes the code at the time of its decision. [The manual](../README.
 ## Servers and storage
 
 - [Storage engine: Pebble or a log](storage-engine.md)
+- [Compaction that stays within its reserve](compaction-reserve.md)
+- [Reads from a slow disk, and when a disk counts as failed](slow-disks.md)
+- [The cost of a request in the replica](replica-executor.md)
 - [Lost blocks, replaced files and full disks](storage-faults.md)
 - [Activating a new cluster, and repeating an operator's steps](activation.md)
 - [Daemons and their environment](daemon-environment.md)

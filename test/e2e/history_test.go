@@ -63,7 +63,7 @@ func startJournalLiar(t *testing.T, process *devcluster.Process) {
 }
 
 // restartInTestProcess runs the server of process with options until the test ends.
-func restartInTestProcess(t *testing.T, process *devcluster.Process, options server.Options) {
+func restartInTestProcess(t testing.TB, process *devcluster.Process, options server.Options) {
 	requireNoError(t, process.Stop())
 	configuration, err := config.LoadServer(process.ConfigPath)
 	requireNoError(t, err)

@@ -141,7 +141,7 @@ func callGateway(t *testing.T, cluster *devcluster.Cluster, method, encodedKey, 
 	return gatewayResponse{status, eTag, output.String()}
 }
 
-func sendRequest(t *testing.T, method, url, token, body string) (status int, responseBody string) {
+func sendRequest(t testing.TB, method, url, token, body string) (status int, responseBody string) {
 	t.Helper()
 	var output strings.Builder
 	status, err := streamRequest(t.Context(), method, url, token, strings.NewReader(body), &output)
@@ -158,7 +158,7 @@ func requireGatewayStatus(t *testing.T, cluster *devcluster.Cluster, expectedSta
 	return response.body
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(clustertest.StartTimeout); !condition(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -168,7 +168,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 // waitUntilMonitorStatus polls one of process's health checks, and returns the body of the expected response.
-func waitUntilMonitorStatus(t *testing.T, process *devcluster.Process, path string, expectedStatus int) string {
+func waitUntilMonitorStatus(t testing.TB, process *devcluster.Process, path string, expectedStatus int) string {
 	t.Helper()
 	var body strings.Builder
 	waitUntil(t, fmt.Sprintf("%s of %s responds %d", path, process.ID, expectedStatus), func() bool {
