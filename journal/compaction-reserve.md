@@ -44,5 +44,6 @@ The disks below were in memory, on a busy machine, and each figure is one run.
 | Load | Before | After |
 |---|---|---|
 | Ten servers, 600 MB, 68% full, 4,200 edits/s for 20 s | Three or four servers stay full | No ENOSPC, and at most 87% in use. About 2,500 edits/s succeed, and the rest are refused. |
-LONGRUN
+| One server, 2.2 GB, 86% full, 420 edits/s for 30 minutes | Two of ten servers filled at 84% | No ENOSPC, and at most 94% in use. 56 of 756,779 edits timed out, while the load average was above 200. None was refused for space. The server wrote 10 MB/s. |
+
 The first row offers ten times a server's national rate. The reserves leave about 60 MB for garbage there, so each edit copies about seven values.

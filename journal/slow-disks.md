@@ -18,7 +18,13 @@ A file system without `RWF_NOWAIT` treats every read as a miss, except tmpfs.
 
 The scrub had the same fault. One step read 2,000 values on the maintenance goroutine, which would stop compaction for 10 s on such a disk. It now runs as a disk read.
 
-SLOWDISK
+`BenchmarkReadsFromSlowDisks` has one client and ten servers. It simulates the disks: nine of ten values miss the cache, and take 5 ms. No real slow disk was used.
+
+| Callers | 1 | 16 | 64 | 256 |
+|---|---|---|---|---|
+| Reads a second, in three runs on 32 cores | 205, 185, 190 | 3,088, 3,084, 3,064 | 5,155, 5,034, 5,159 | 9,778, 10,392, 12,087 |
+
+64 callers could get 12,000. They get less because a saturated client batches its calls, and each batch waits for a disk.
 
 ## Health
 
