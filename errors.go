@@ -22,7 +22,7 @@ var (
 	// ErrNotFound means that the vote says that the record is absent or deleted.
 	// An outage or a wrong secret never causes it.
 	ErrNotFound = records.ErrNotFound
-	// ErrIncomplete means that the record is a list which lacks resources that an import could not store,
+	// ErrIncomplete means that the record is a list that no export covers, or whose resources an import could not store,
 	// that ListChart could not read some keys, or that a History or the change feed has a gap.
 	// A program may show the result only together with a warning.
 	ErrIncomplete = records.ErrIncomplete

@@ -149,6 +149,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [One rule resolves references](reference-resolution.md)
 - [A dose keeps the Medication that it was written for](medication-versions.md)
 - [A second patient joins a chart only on evidence](evidence-of-identity.md)
+- [A list is complete only while an export covers it](list-coverage.md), which replaces the next three
 - [An empty list is an answer only with proof](exported-types.md)
 - [An export of a Group covers only those who were members then](group-membership.md)
 - [A patient who joins or returns has a gap unless its export has its history](joining-patients.md)

@@ -52,5 +52,8 @@ func (a *administration) checkUpgrade() error {
 	if err != nil {
 		return err
 	}
-	return upgrade.CheckCluster(a.Store().Map(), report)
+	if err := upgrade.CheckCluster(a.Store().Map(), report); err != nil || !a.Store().Map().UsesBallots() {
+		return err // Without ballots, no command can write yet.
+	}
+	return checkConvertedSources(a.command)
 }

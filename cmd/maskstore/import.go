@@ -56,7 +56,8 @@ conflict is resolved.`,
 			return runImport(command, flags)
 		},
 	}
-	command.AddCommand(newImportConflictsCommand(), newImportUndoCommand(), newImportUnbindCommand(), newImportAssignCommand())
+	command.AddCommand(newImportConflictsCommand(), newImportUndoCommand(), newImportUnbindCommand(), newImportAssignCommand(),
+		newImportConvertCommand())
 	flags.addCommonFlags(command, "client.toml")
 	set := command.Flags()
 	set.StringVar(&flags.input.Source, "source", "", "`NAME` of the system that made the export; always the same for one system (required)")
@@ -96,7 +97,7 @@ func addReviewedChartFlag(command *cobra.Command, chartIDs *[]string) {
 func (f *importFlags) addExportFlags(command *cobra.Command) {
 	set := command.Flags()
 	set.StringVar(&f.manifestPath, "manifest", "", "the export's manifest `FILE`, in the directory of its downloaded files")
-	set.StringVar(&f.run.RequestURL, "request", "", "the `URL` of the export's request, if the manifest omits it")
+	set.StringVar(&f.run.RequestURL, "request", "", "the `URL` of the export's request, if no manifest has it with its parameters")
 	set.BoolVar(&f.input.IsComplete, "complete", false, "the export has all resources of its types; remove the source's others")
 	set.TimeVar(&f.run.Since, "since", time.Time{}, []string{time.RFC3339},
 		"the export has the changes since `TIME`, its _since parameter (default the manifest's)")
@@ -139,9 +140,6 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) (err 
 	if command.Flags().Changed("exported-at") && f.run.ExportedAt.Unix() <= 0 {
 		return newUsageError("--exported-at is %s, expected a time after 1970", f.run.ExportedAt.Format(time.RFC3339))
 	}
-	if !f.run.Since.IsZero() && f.manifestPath == "" && f.run.ExportedAt.Before(f.run.Since) {
-		return newUsageError("--since is %s, expected --exported-at with a later time", f.run.Since.Format(time.RFC3339))
-	}
 	for _, resourceType := range f.input.RequestedTypes {
 		if !fhir.MayBeListed(resourceType) { // a mistyped one would leave the intended type incomplete
 			return newUsageError("--type has %q, expected only types of patients' lists, such as AllergyIntolerance", resourceType)
@@ -156,7 +154,12 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) (err 
 		return newUsageError("--exclude-status: %w", err)
 	}
 	if f.manifestPath == "" && f.run.RequestURL != "" {
-		return newUsageError("--request is %q, expected --manifest too", f.run.RequestURL)
+		if err := fhirimport.ApplyRequestURL(&f.input, &f.run); err != nil {
+			return newUsageError("%w", err)
+		}
+	}
+	if !f.run.Since.IsZero() && f.manifestPath == "" && f.run.ExportedAt.Before(f.run.Since) {
+		return newUsageError("--since is %s, expected --exported-at with a later time", f.run.Since.Format(time.RFC3339))
 	}
 	if f.manifestPath == "" {
 		return nil

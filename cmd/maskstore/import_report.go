@@ -157,6 +157,7 @@ func printImportReport(output io.Writer, report importReport) {
 		report.OtherTypes,
 	)
 	printCounts(output, report.Counts)
+	printNonzeroCount(output, "incomplete lists: %d, which no export covers; see docs/import.md#when-a-list-is-complete\n", report.UncoveredCount)
 	for _, conflict := range report.FirstConflicts {
 		fmt.Fprintln(output, formatConflict(conflict))
 	}

@@ -42,7 +42,7 @@ func newGetCommand() *cobra.Command {
 	})
 	command.Flags().String("version-file", "", "write the record's version to `FILE`, for --if-version")
 	command.Flags().Var(new(versionFlag), "version", "write the value of `VERSION`, which history has listed, instead of the current one")
-	command.Flags().Bool("allow-incomplete", false, "write a list even if it lacks resources that an import could not store")
+	command.Flags().Bool("allow-incomplete", false, "write a list even if it may lack resources")
 	command.Flags().Bool("last-known", false, "during an outage, write a value that may be stale, and its age to standard error")
 	command.MarkFlagsMutuallyExclusive("last-known", "version")
 	command.MarkFlagsMutuallyExclusive("last-known", "version-file")

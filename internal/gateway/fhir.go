@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"mime"
 	"net/http"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/clinical/fhirapi"
-	"pickett.example/maskstore/internal/clinical/fhirimport"
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
@@ -59,29 +57,82 @@ func (h *handler) serveFHIR(c *call, path string) *problem {
 func (h *handler) serveFromList(c *call, name fhirapi.ListName, search *fhirapi.Search, render func(*fhirapi.List) ([]byte, error)) {
 	memory := c.memory.NewReservation()
 	defer memory.Release()
-	list, failure := h.renderList(c, name, search, patientStatus{}, memory, render)
-	// A Patient is written after the rest of its chart, and removed before it. So a list
-	// is complete only if it has the same version before and after a read of the Patient.
-	for isProven := !list.needsPatient; !isProven && (failure == nil && search != nil || isResourceAbsent(name, failure)); {
-		memory.Release()
+	list, failure := h.renderList(c, name, search, memory, render)
+	// Only a chart without a source passes checkPatient. A restore or a revert writes its Patient after the lists, and
+	// removes it before them. So a list without entries must have the same version before and after the read of the Patient.
+	for isProven := false; !isProven && list.needsPatient; {
 		previous := list
-		patient, patientFailure := h.readPatientStatus(c, name, list.provesPatient, list.sources)
-		if patientFailure != nil {
-			failure = selectPatientFailure(failure, patientFailure)
+		if patientFailure := h.checkPatient(c, name, list.parsed); patientFailure != nil {
+			list, failure = c.renderUnprovenList(list, failure, patientFailure, render)
 			break
 		}
-		list, failure = h.renderList(c, name, search, patient, memory, render)
-		// Clients' edits must not repeat the loop, because a busy list would never be served.
-		hasOnlyClientEdits := list.provesPatient && list.marks.HasSameImports(previous.marks)
-		isProven = !list.needsPatient || list.version == previous.version || hasOnlyClientEdits
+		memory.Release()
+		list, failure = h.renderList(c, name, search, memory, render)
+		isProven = list.version == previous.version || (list.needsPatient && list.parsed.HasOnlyClientEntries())
 	}
-	body := list.body
-	c.holdResponse(memory, cap(body))
+	c.holdResponse(memory, cap(list.body))
 	if failure != nil {
 		writeOutcome(c.response, failure)
 		return
 	}
-	c.writeFHIR(http.StatusOK, body)
+	c.writeFHIR(http.StatusOK, list.body)
+}
+
+// renderedList is the response for one version of a list.
+type renderedList struct {
+	parsed       *fhirapi.List
+	body         []byte
+	version      maskstore.Version
+	needsPatient bool // the response says what the list lacks, and the list has no coverage
+}
+
+// renderList leaves the memory for the body, and more, in parsingMemory.
+func (h *handler) renderList(
+	c *call, name fhirapi.ListName, search *fhirapi.Search, parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
+) (list renderedList, failure *problem) {
+	memory := c.newOperationMemory(estimateRead)
+	defer memory.reservation.Release()
+	stored, failure := h.runRead(c, read{operation: operationGet, key: name.Key(), allowsSubset: true}, memory)
+	if failure != nil && failure.Code != problemNotFound.Code {
+		return list, failure
+	}
+	if memory.reservation.Amount().Bytes == 0 {
+		c.chargeBytes(len(stored.Value))
+	}
+	if refusal := c.reserveMemory(parsingMemory, estimateParsing(len(stored.Value))); refusal != nil {
+		return list, refusal
+	}
+	record := fhirapi.NewRecord(stored.Value, failure == nil && !stored.isAbsent, []byte(stored.provenance))
+	record.IsIncomplete = stored.isIncomplete
+	parsed, err := fhirapi.ParseList(name, record)
+	if err != nil {
+		return list, convertError(err)
+	}
+	list = renderedList{parsed: parsed, version: stored.Version}
+	if err := parsed.CheckMarks(search); err != nil {
+		return c.renderUnprovenList(list, nil, convertError(err), render)
+	}
+	if parsed.IsIncomplete() {
+		c.response.Header().Set(incompleteHeader, "true")
+	}
+	list.body, err = render(parsed)
+	failure = convertError(err)
+	list.needsPatient = parsed.NeedsPatient(search) && ((failure == nil && search != nil) || isResourceAbsent(name, failure))
+	return list, failure
+}
+
+// renderUnprovenList returns refusal, unless that is for an incomplete list and the caller allows one.
+// absence is the failure of an earlier call of render, or nil.
+func (c *call) renderUnprovenList(
+	list renderedList, absence, refusal *problem, render func(*fhirapi.List) ([]byte, error),
+) (renderedList, *problem) {
+	if refusal.Code != problemIncompleteList.Code || !c.allowsIncomplete() {
+		return renderedList{}, selectPatientFailure(absence, refusal)
+	}
+	list.parsed.SetIncomplete()
+	c.response.Header().Set(incompleteHeader, "true")
+	body, err := render(list.parsed)
+	return renderedList{body: body}, convertError(err)
 }
 
 // isResourceAbsent reports whether failure says that the list lacks a resource, which needs the same proof as an empty search.
@@ -98,146 +149,46 @@ func selectPatientFailure(absence, patientFailure *problem) *problem {
 	return cmp.Or(patientFailure, absence)
 }
 
-// renderedList is the response for one version of a list.
-type renderedList struct {
-	body          []byte
-	version       maskstore.Version
-	marks         provenance.Provenance
-	provesPatient bool
-	needsPatient  bool
-	sources       []string // of the list's imported resources, if a search has matched none
+// checkPatient applies list.CheckPatient to the chart of name.
+func (h *handler) checkPatient(c *call, name fhirapi.ListName, list *fhirapi.List) *problem {
+	patient, failure := h.readPatient(c, name)
+	if failure != nil {
+		return failure
+	}
+	return convertError(list.CheckPatient(patient))
 }
 
-// renderList leaves the memory for the body, and more, in parsingMemory. patient is zero, or a result of readPatientStatus.
-func (h *handler) renderList(
-	c *call, name fhirapi.ListName, search *fhirapi.Search, patient patientStatus,
-	parsingMemory *limits.Reservation, render func(*fhirapi.List) ([]byte, error),
-) (renderedList, *problem) {
-	memory := c.newOperationMemory(estimateRead)
-	defer memory.reservation.Release()
-	record, failure := h.readRecord(c, name.Key(), memory)
-	if failure != nil && failure.Code != problemNotFound.Code {
-		return renderedList{}, failure
-	}
-	if memory.reservation.Amount().Bytes == 0 {
-		c.chargeBytes(len(record.Value))
-	}
-	if refusal := c.reserveMemory(parsingMemory, estimateParsing(len(record.Value))); refusal != nil {
-		return renderedList{}, refusal
-	}
-	exists := failure == nil && !record.isAbsent
-	list, err := fhirapi.ParseList(name, fhirapi.Record{Value: record.Value, Exists: exists, IsIncomplete: record.isIncomplete})
-	if err != nil {
-		return renderedList{}, convertError(err)
-	}
-	rendered := renderedList{version: record.Version, provesPatient: list.ProvesPatient(), needsPatient: list.NeedsPatient()}
-	rendered.marks = provenance.Decode(envelope.Plaintext{Provenance: []byte(record.provenance)})
-	if search != nil && patient.evidence != nil && search.SelectsOnlyActive() {
-		patient.evidence.IsActiveOnly = false
-	}
-	err = patient.checkList(name, exists, rendered.needsPatient, rendered.marks)
-	if search != nil && !rendered.needsPatient && list.LacksMatch(search) { // Another source may have a match.
-		rendered.needsPatient, rendered.sources = true, list.ListSources()
-		err = cmp.Or(err, patient.checkList(name, exists, true, provenance.Provenance{}))
-	}
-	if err != nil {
-		if !c.allowsIncomplete() {
-			return renderedList{}, convertError(err)
-		}
-		list.SetIncomplete()
-		record.isIncomplete, rendered.needsPatient = true, false
-	}
-	if record.isIncomplete {
-		c.response.Header().Set(incompleteHeader, "true")
-	}
-	rendered.body, err = render(list)
-	return rendered, convertError(err)
-}
-
-// patientStatus is what a chart's Patient says about one of its lists.
-type patientStatus struct {
-	isImported bool // the Patient names the list, or its chart is erased; the list is then no answer unless it exists
-	// evidence is nil unless it has been read.
-	evidence *fhirimport.PatientEvidence
-	// lacksSourceProof means that the chart has no Patient, and that the list may lack resources of its own sources.
-	lacksSourceProof bool
-}
-
-// checkList returns an error that matches fhirapi.ErrIncompleteList if the list with the provenance marks is no answer.
-// needsPatient is the result of fhirapi.List.NeedsPatient. See journal/lists-without-imported-entries.md.
-func (p patientStatus) checkList(name fhirapi.ListName, exists, needsPatient bool, marks provenance.Provenance) error {
-	switch {
-	case p.isImported && !exists, marks.HasMissingEntries():
-		return newMissingListError(name)
-	case p.evidence != nil && needsPatient:
-		if err := p.evidence.CheckList(name.Key(), marks); err != nil {
-			return fmt.Errorf("%w: %w", fhirapi.ErrIncompleteList, err)
-		}
-	}
-	return nil
-}
-
-// readPatientStatus is checkPatient with the evidence. isKnown means that the list's entries show that the patient exists.
-// Without a Patient, listSources must then have exported all resources of the type.
-func (h *handler) readPatientStatus(c *call, name fhirapi.ListName, isKnown bool, listSources []string) (patientStatus, *problem) {
-	status, failure := h.checkPatient(c, name, true, listSources)
-	if isKnown && !status.lacksSourceProof && getOutcome(failure) == problemUnknownPatient.Code {
-		return patientStatus{evidence: &fhirimport.PatientEvidence{}}, nil
-	}
-	return status, failure
-}
-
-// checkPatient returns problemUnknownPatient unless the chart of name has a Patient resource. It discloses nothing
-// else of that resource, so it needs only the right to read the list, whose emptiness would otherwise have two meanings.
-// It sets the evidence only if readsSources. listSources decide lacksSourceProof.
-func (h *handler) checkPatient(
-	c *call, name fhirapi.ListName, readsSources bool, listSources []string,
-) (status patientStatus, failure *problem) {
+// readPatient discloses only whether the chart of name has a Patient resource. So it needs only the right to read
+// the list, whose emptiness would otherwise have two meanings.
+func (h *handler) readPatient(c *call, name fhirapi.ListName) (patient fhirapi.Patient, failure *problem) {
 	key := name.PatientList().Key()
 	entry := h.newAuditEntry(c, operationExists, key)
-	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
+	startedAt := time.Now()
 	memory := c.newOperationMemory(estimateRead)
 	defer memory.reservation.Release()
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) error {
-		needsValue := func(records.Metadata) bool { return true }
-		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
-		status.isImported = chart.HasListType(metadata.ListTypes, name.Type)
-		hasPatient := metadata.Exists && chart.HasEntries(value)
-		if err == nil && hasPatient && !status.isImported { // A blind write of release 0.6.0 removes the list types.
+		metadata, value, err := h.store.ReadIfNeeded(ctx, key, limit, func(records.Metadata) bool { return true })
+		record := fhirapi.NewRecord(value, metadata.Exists, []byte(metadata.Provenance))
+		record.IsIncomplete = metadata.IsIncomplete
+		patient = fhirapi.ParsePatient(record, name.Type)
+		if err == nil && patient.HasResource() && !patient.NamesList { // A blind write of release 0.6.0 removes the list types.
 			readList := func(needsList func(records.Metadata) bool) (records.Metadata, []byte, error) {
 				return h.store.ReadIfNeeded(ctx, records.ErasuresKey, limit, needsList)
 			}
-			status.isImported, err = h.erasures.isChartErased(chart.ParsePatientID(key), readList)
+			patient.NamesList, err = h.erasures.isChartErased(chart.ParsePatientID(key), readList)
 		}
-		readValue := func(key string) ([]byte, error) {
-			_, state, err := h.store.ReadIfNeeded(ctx, key, limit, needsValue)
-			return state, err
-		}
-		switch {
-		case err != nil || (hasPatient && !readsSources):
-			return err
-		case hasPatient:
-			patient := envelope.Plaintext{Value: value, Provenance: []byte(metadata.Provenance)}
-			evidence, err := fhirimport.ReadPatientEvidence(patient, name.Type, readValue)
-			status.evidence = &evidence
-			return err
-		case metadata.IsIncomplete: // only the entry of a Patient is written after the rest of its chart
-			return fmt.Errorf("%w: %s has no Patient, so the chart may lack other resources too", fhirapi.ErrIncompleteList, key)
-		}
-		isCovered, err := fhirimport.CoversChartWithoutPatient(listSources, name.Type, readValue)
-		status.lacksSourceProof = !isCovered
-		return cmp.Or(err, fhirapi.NewUnknownPatientError(name))
+		return err
 	}
 	failure = convertError(h.runOperation(c, operationExists, name.Key(), memory, 0, callStore))
-	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, failure)) != nil {
-		return patientStatus{}, newAuditProblem()
+	outcome := failure
+	if failure == nil && !patient.HasResource() {
+		outcome = convertError(fhirapi.ErrUnknownPatient)
 	}
-	return status, failure
-}
-
-func newMissingListError(name fhirapi.ListName) error {
-	return fmt.Errorf("%w: %s was deleted, erased or not restored; restore it, or store a Bundle under that key without a condition",
-		fhirapi.ErrIncompleteList, name.Key())
+	h.observeOperation(entry, startedAt, outcome)
+	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, maskstore.Version{}, outcome)) != nil {
+		return fhirapi.Patient{}, newAuditProblem()
+	}
+	return patient, failure
 }
 
 func (h *handler) serveFHIRWrite(c *call, request fhirapi.Request, baseURL string) *problem {
@@ -292,26 +243,21 @@ func (c *call) parseFHIRWrite(request fhirapi.Request, body []byte) (fhirapi.Wri
 func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreation bool) (result fhirapi.Result, failure *problem) {
 	name := change.ListName()
 	var patientFailure *problem // It matters only if the list is empty.
-	var patient patientStatus
+	var patient fhirapi.Patient
 	if isCreation {
-		patient, patientFailure = h.checkPatient(c, name, false, nil)
+		patient, patientFailure = h.readPatient(c, name)
 	}
-	var isUnproven, needsPatient, exists bool // of the last list that update has seen
-	var marks provenance.Provenance
-	update := func(current records.Record) (envelope.Plaintext, error) {
-		marks = provenance.Decode(envelope.Plaintext{Provenance: current.Provenance})
-		record := fhirapi.Record{Value: current.Value, Exists: current.Exists(), HasTag: current.HasTag}
-		record.IsIncomplete = current.IsIncomplete() || (record.Exists && marks.HasMissingEntries())
-		list, err := fhirapi.ParseList(name, record)
+	var list *fhirapi.List // the last one that update has seen
+	update := func(current records.Record) (_ envelope.Plaintext, err error) {
+		record := fhirapi.NewRecord(current.Value, current.Exists(), current.Provenance)
+		record.HasTag = current.HasTag
+		if list, err = fhirapi.ParseList(name, record); err == nil && isCreation {
+			if err = list.CheckCreation(patient); err != nil && patientFailure != nil {
+				err = patientFailure
+			}
+		}
 		if err != nil {
 			return envelope.Plaintext{}, err
-		}
-		isUnproven, needsPatient, exists = !list.ProvesPatient(), list.NeedsPatient(), record.Exists
-		if patientFailure != nil && isUnproven {
-			return envelope.Plaintext{}, patientFailure
-		}
-		if patient.isImported && !record.Exists && !record.IsIncomplete { // the new list would read as complete
-			return envelope.Plaintext{}, newMissingListError(name)
 		}
 		var value []byte
 		if value, result, err = change.Apply(list, time.Now()); err == nil && value == nil {
@@ -324,9 +270,11 @@ func (h *handler) writeList(c *call, change fhirapi.Write, body []byte, isCreati
 		return next, err
 	}
 	_, failure = h.writeRecord(c, write{operation: operationPatch, key: name.Key(), value: body, update: update, tag: change.Tag()})
-	if needsPatient && isResourceAbsent(name, failure) {
-		patient, patientFailure = h.readPatientStatus(c, name, !isUnproven, nil)
-		failure = selectPatientFailure(failure, cmp.Or(patientFailure, convertError(patient.checkList(name, exists, true, marks))))
+	if list != nil && isResourceAbsent(name, failure) {
+		if patientFailure = convertError(list.CheckMarks(nil)); patientFailure == nil && list.NeedsPatient(nil) {
+			patientFailure = h.checkPatient(c, name, list)
+		}
+		failure = selectPatientFailure(failure, patientFailure)
 	}
 	if getOutcome(failure) == problemNotModified.Code {
 		failure = nil

@@ -47,7 +47,7 @@ paths:
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
             Maskstore-Incomplete:
-              description: Present if the list lacks resources that an import could not store.
+              description: Present if the list may lack resources, because no export covers it or an import could not store them.
               schema: {type: boolean}
             Maskstore-Writer:
               description: The certificate ID of the client that wrote the value.
@@ -651,7 +651,7 @@ components:
               version: {type: string, description: The ETag without its quotes.}
               writer: {type: string}
               size: {type: integer, description: The length of the value in bytes.}
-              incomplete: {type: boolean, description: True if the list lacks resources that an import could not store.}
+              incomplete: {type: boolean, description: True if the list may lack resources.}
         gaps:
           type: array
           items: {$ref: "#/components/schemas/BatchResult"}

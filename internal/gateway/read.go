@@ -9,12 +9,14 @@ import (
 	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // read is the read of one record.
 type read struct {
 	operation, key string
 	omitsValue     bool
+	allowsSubset   bool              // return a list whose only incomplete marks say that it is a subset
 	version        maskstore.Version // unless zero, an earlier version to read
 }
 
@@ -37,11 +39,6 @@ func (r readResult) formatETag() string {
 	return formatETag(r.Version)
 }
 
-// readRecord is runRead with the value.
-func (h *handler) readRecord(c *call, key string, memory operationMemory) (readResult, *problem) {
-	return h.runRead(c, read{operation: operationGet, key: key}, memory)
-}
-
 // runRead reads one record, and evaluates the call's conditions on it. It discloses nothing, not even absence,
 // unless the audit entry was written. Afterwards memory is reserved only for a value above maxSmallReadBytes.
 func (h *handler) runRead(c *call, r read, memory operationMemory) (record readResult, failure *problem) {
@@ -50,7 +47,10 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 	if h.auditLog.CheckBlocked() != nil {
 		return readResult{}, newAuditProblem()
 	}
-	needsValue := func(metadata records.Metadata) bool { return !r.omitsValue && c.checkReadResult(r, metadata) == nil }
+	needsValue := func(metadata records.Metadata) bool {
+		needsProvenance := r.allowsSubset && metadata.IsIncomplete // Cached metadata lacks it.
+		return needsProvenance || (!r.omitsValue && c.checkReadResult(r, metadata) == nil)
+	}
 	callStore := func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
 		var metadata records.Metadata
 		var value []byte
@@ -69,6 +69,7 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 			return err
 		}
 		record.Version = metadata.Version
+		record.provenance = metadata.Provenance
 		if failure := c.checkReadResult(r, metadata); failure != nil {
 			return failure
 		}
@@ -76,7 +77,6 @@ func (h *handler) runRead(c *call, r read, memory operationMemory) (record readR
 		record.valueBytes = metadata.ValueBytes
 		record.isIncomplete = metadata.IsIncomplete
 		record.listTypes = metadata.ListTypes
-		record.provenance = metadata.Provenance
 		record.isAbsent = !metadata.Exists
 		if !r.omitsValue {
 			record.Value = value
@@ -104,6 +104,9 @@ func (c *call) allowsIncomplete() bool {
 // checkReadResult returns the response for a version that r cannot return. A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
 func (c *call) checkReadResult(r read, metadata records.Metadata) *problem {
 	allowsIncomplete := r.operation == operationList || c.allowsIncomplete()
+	if r.allowsSubset && metadata.IsIncomplete && !allowsIncomplete {
+		allowsIncomplete = provenance.Decode(envelope.Plaintext{Provenance: []byte(metadata.Provenance)}).IsSubset()
+	}
 	switch {
 	case metadata.IsIncomplete && !allowsIncomplete:
 		return convertError(maskstore.ErrIncomplete)

@@ -7,7 +7,7 @@ import (
 )
 
 // ErrIncomplete is maskstore.ErrIncomplete.
-var ErrIncomplete = sentinel.New("the list lacks resources that an import could not store")
+var ErrIncomplete = sentinel.New("the list may lack resources, because no export covers it or an import could not store them")
 
 type incompleteListingError string
 

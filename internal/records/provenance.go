@@ -11,7 +11,7 @@ import (
 
 // An edit keeps the record's provenance, from which a later import learns what the edit changed. A write whose
 // author has not seen the entries that it replaces must not look like a decision to remove them, so it erases it.
-// No write of a client removes the marks of an incomplete list, or the list types of a Patient.
+// No write of a client removes the incomplete marks or the coverage of a list, or the list types of a Patient.
 
 // overwritesEntries reports whether patch replaces all entries of a Bundle, including any that its author has not seen.
 func overwritesEntries(patch jsonpatch.Patch) bool { return patch.OverwritesUntested("/entry") }
@@ -26,8 +26,8 @@ func eraseProvenance(provenance []byte) []byte {
 // mayBeList reports whether import may mark the record with key as incomplete.
 func mayBeList(key string) bool { return strings.HasPrefix(key, "Patient/") }
 
-// readIncompleteMarks returns the provenance of an unconditional write that replaces base: nil, unless base is marked
-// or has list types. It overwrites base.Value. A value that does not decrypt has neither, so that a write can still replace it.
+// readIncompleteMarks returns the provenance of an unconditional write that replaces base: nil, unless base has
+// such marks. It overwrites base.Value. A value that does not decrypt has none, so that a write can still replace it.
 func (w *write) readIncompleteMarks(base register.ReadResult) ([]byte, error) {
 	if len(base.Value) == 0 {
 		return nil, nil
@@ -39,7 +39,7 @@ func (w *write) readIncompleteMarks(base register.ReadResult) ([]byte, error) {
 	if (Record{Plaintext: replaced}).IsClosed() {
 		return nil, ErrClosed
 	}
-	if !envelope.HasIncompleteMark(replaced.Provenance) && envelope.FindListTypes(replaced.Provenance) == (envelope.ListTypes{}) {
+	if !envelope.HasLastingMarks(replaced.Provenance) {
 		return nil, nil
 	}
 	return envelope.EraseProvenance(replaced.Provenance), nil

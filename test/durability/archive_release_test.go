@@ -86,10 +86,15 @@ func testReleasedChartsKeepTheirIDsAndLedgers(t *testing.T, r release) {
 		}
 	}
 	f.requireOutput("", "import", "undo", "north-2")
-	f.requireOutput(readText(t, root, "prescriptions-before-import.json"), "get", "Patient/42/MedicationRequest")
+	get := []string{"get"}
+	if r.name == "0.6.0" { // Its ledger does not show whether an operator has accepted a gap.
+		f.requireRefusal("no export covers it", "get", "Patient/42/MedicationRequest")
+		get = append(get, "--allow-incomplete")
+	}
+	f.requireOutput(readText(t, root, "prescriptions-before-import.json"), append(get, "Patient/42/MedicationRequest")...)
 	manifest := filepath.Join(root, "exports", "incremental", "manifest.json")
 	f.requireOutput("run north-", "import", "--source", "north", "--shared-patient-ids", "--manifest", manifest)
-	f.requireOutput("shellfish", "get", "Patient/42/AllergyIntolerance")
+	f.requireOutput("shellfish", append(get, "Patient/42/AllergyIntolerance")...)
 }
 
 func TestReleasedListOfErasuresOpensWhole(t *testing.T) {

@@ -31,6 +31,8 @@ type fixture struct {
 	t        *testing.T
 	ctx      context.Context
 	expected map[string][]byte
+	// unprovenListErr is that of a read of a list that a release has imported without a manifest.
+	unprovenListErr error
 }
 
 func newFixture(t *testing.T, options devcluster.Options) *fixture {

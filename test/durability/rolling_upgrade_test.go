@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/testutil/clustertest"
 	"pickett.example/maskstore/internal/testutil/slowtest"
 	"pickett.example/maskstore/internal/util/clock"
@@ -126,6 +127,9 @@ func TestRollingUpgradeIsLinearizable(t *testing.T) {
 	}
 	requireNoError(t, f.Servers[0].Start())
 	f.waitForStatus()
+	f.requireRefusal("import convert", "cluster", "finish-upgrade")
+	f.runCommand("import", "convert")
+	f.unprovenListErr = maskstore.ErrIncomplete
 	l.restartGateway(currentBinary)
 	f.waitForHandovers(l.history)
 

@@ -162,7 +162,7 @@ func (f *fixture) requireReleasedRecords(configPath string) {
 	}
 	for patient, allergen := range map[string]string{"p1": "latex", "p2": "peanut"} {
 		record, err := client.Get(f.ctx, "Patient/"+patient+"/AllergyIntolerance")
-		if err != nil || !json.Valid(record.Value) || !bytes.Contains(record.Value, []byte(allergen)) {
+		if !errors.Is(err, f.unprovenListErr) || !json.Valid(record.Value) || !bytes.Contains(record.Value, []byte(allergen)) {
 			f.t.Errorf("the allergies of %s are %q with error %v, expected a Bundle with %q", patient, record.Value, err, allergen)
 		}
 	}

@@ -47,7 +47,7 @@ func (s *blockedChartSource) importExport(expectedExitCode int, isComplete bool,
 	s.day++
 	version := fmt.Sprint("day", s.day)
 	arguments := []string{
-		"import", "--source", s.name, "--max-removals", "9", "--exported-at", formatDay(s.day),
+		"import", "--source", s.name, "--request", "$export", "--max-removals", "9", "--exported-at", formatDay(s.day),
 		"--patient-map", writeFile("map.csv", "source_id,patient_id\n1,"+chartID+"\n2,"+s.name+"-unblocked\n"),
 		writeFile("export.ndjson", formatChartResources("1", family, version)+formatChartResources("2", "Unblocked", version)),
 	}

@@ -28,10 +28,10 @@ func (c editedCluster) importCondition(conditionID, chartID string) {
 	}
 	allergy := `{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
 	namesake := `{"resourceType":"Patient","id":"3","name":[{"family":"Birch","given":["Bob"]}],"birthDate":"1971-04-12"}`
-	c.cli.run(nil, "import", "--source", "north", "--allow-gap", writeFile("north.ndjson", namesake+"\n"+allergy))
+	c.cli.run(nil, "import", "--source", "north", "--complete", writeFile("north.ndjson", namesake+"\n"+allergy))
 	condition := `{"resourceType":"Condition","id":"` + conditionID + `","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`
 	patient := `{"resourceType":"Patient","id":"7","name":[{"family":"Birch","given":["Bob"]}],"birthDate":"1971-04-12"}`
-	imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap",
+	imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap", "--request", wholeServerChanges, "--exported-at", formatNow(),
 		"--patient-map", writeFile("map.csv", "source_id,patient_id\n7,"+chartID+"\n"), writeFile("south.ndjson", patient+"\n"+condition))
 	requireSubstrings(c.t, imported.stdout, "run south-")
 }

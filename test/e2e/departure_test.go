@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clinical/bulk"
@@ -29,7 +30,7 @@ func TestHistoryOfAChartWithholdsAPatientWhoHasLeftIt(t *testing.T) {
 			}
 			ownExport := formatNamesake("3") +
 				`{"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/3"},"code":{"text":"latex"}}`
-			c.cli.requireExit(0, "import", "--source", "north", "--allow-gap", writeFile("north.ndjson", ownExport))
+			c.cli.requireExit(0, "import", "--source", "north", "--complete", writeFile("north.ndjson", ownExport))
 			f.readWholeHistory(ownKey)
 			f.putArchivedValue(ownKey, "edited")
 			importCondition := func(id, chartID, patient, expectedText string) {
@@ -37,7 +38,7 @@ func TestHistoryOfAChartWithholdsAPatientWhoHasLeftIt(t *testing.T) {
 					`{"resourceType":"Condition","id":"`+id+`","subject":{"reference":"Patient/7"},"code":{"text":"secret"}}`)
 				patientMap := writeFile("map.csv", "source_id,patient_id\n7,"+chartID+"\n")
 				// After an unbinding, the patient is out of date, which is the exit code 6.
-				imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap", "--patient-map", patientMap, exportPath)
+				imported := c.cli.run(nil, "import", "--source", "south", "--allow-gap", "--request", wholeServerChanges, "--exported-at", formatNow(), "--patient-map", patientMap, exportPath)
 				requireSubstrings(t, imported.stdout, expectedText)
 			}
 			importCondition("first", "3", formatNamesake("7"), "2 added")
@@ -103,3 +104,8 @@ func TestListChartOfAnErasedChartHasGaps(t *testing.T) {
 		t.Errorf("the listing is %+v, error %v; expected the Patient and ErrIncomplete", listing, err)
 	}
 }
+
+// wholeServerChanges is the request of an export that covers its lists, but removes no resource that it lacks.
+const wholeServerChanges = "$export?_since=1970-01-01T00:00:00Z"
+
+func formatNow() string { return time.Now().UTC().Format(time.RFC3339Nano) }

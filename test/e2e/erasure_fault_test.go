@@ -51,7 +51,7 @@ func newErasureFixture(f historyFixture, patientCount int) erasureFixture {
 	exportPath := filepath.Join(f.TempDir(), "export.ndjson")
 	requireNoError(f, os.WriteFile(exportPath, export.Bytes(), 0o600))
 	cli := commandLine{f.T, f.cluster.AdminConfigPath()}
-	cli.requireExit(0, "import", "--source", "north", "--allow-gap", exportPath)
+	cli.requireExit(0, "import", "--source", "north", "--complete", exportPath)
 	return erasureFixture{f, cli, admin}
 }
 

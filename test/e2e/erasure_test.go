@@ -28,7 +28,7 @@ func TestErasureThroughEveryInterface(t *testing.T) {
 	requireNoError(t, os.WriteFile(exportPath, []byte(`{"resourceType":"Patient","id":"42"}
 {"resourceType":"AllergyIntolerance","id":"a","patient":{"reference":"Patient/42"},"code":{"text":"peanut"}}
 {"resourceType":"AllergyIntolerance","id":"b","patient":{"reference":"Patient/421"},"code":{"text":"latex"}}`), 0o600))
-	cli.requireExit(0, "import", "--source", "north", "--allow-gap", exportPath)
+	cli.requireExit(0, "import", "--source", "north", "--complete", exportPath)
 	for _, key := range []string{"Patient/42/note", "Patient/42/deleted", "letter"} {
 		cli.putValue(key, "first")
 	}
@@ -52,7 +52,7 @@ func TestErasureThroughEveryInterface(t *testing.T) {
 	requireSubstrings(t, admin.requireExit(0, append(request, "--yes")...).stdout, "erased 5 records, and their history in 2 archives")
 	requireSubstrings(t, admin.requireExit(0, "erase", "status").stdout, `patient  "42"`, `"letter"`)
 
-	cli.requireExit(0, "import", "--source", "north", "--allow-gap", exportPath)
+	cli.requireExit(0, "import", "--source", "north", "--complete", exportPath)
 	requireSubstrings(t, cli.requireExit(1, "restore", "--prefix", shardPrefix, "--overwrite", backupPath).stderr, "admin.toml")
 	requireSubstrings(t, admin.requireExit(0, "restore", "--overwrite", backupPath).stdout, "5 stay erased")
 	if _, err := f.client.GetVersion(t.Context(), listKey, first.Version); !errors.Is(err, maskstore.ErrVersionNotKept) {
@@ -113,7 +113,7 @@ func TestErasureCoversWhatOnlyTheArchivesHave(t *testing.T) {
 	c, f := startArchivedCluster(t)
 	exportPath := filepath.Join(t.TempDir(), "export.ndjson")
 	requireNoError(t, os.WriteFile(exportPath, []byte(`{"resourceType":"Patient","id":"42","birthDate":"1940-01-01"}`), 0o600))
-	c.cli.requireExit(0, "import", "--source", "north", "--allow-gap", exportPath)
+	c.cli.requireExit(0, "import", "--source", "north", "--complete", exportPath)
 	c.cli.requireExit(0, "import", "undo", "north-1")
 	var changes struct{ Rows []struct{ Key string } }
 	requireNoError(t, json.Unmarshal([]byte(c.cli.run(nil, "changes", "--client", "admin", "--since", "1h", "--json").stdout), &changes))

@@ -100,7 +100,7 @@ func TestListThatHasLostItsImportedEntriesIsNoAnswer(t *testing.T) {
 		requireAllergies(id, http.StatusConflict, "incomplete_list")
 	}
 	cli.putValue("Patient/stored/AllergyIntolerance", `{"resourceType":"Bundle"}`)
-	requireAllergies("stored", http.StatusOK, `"total":0`)
+	requireAllergies("stored", http.StatusConflict, "incomplete_list") // No write of a client grants coverage.
 
 	cli.requireExit(0, "delete", "Patient/deleted/AllergyIntolerance")
 	importLines("south", 0, formatPatient("deleted"), formatAllergy("deleted", "latex"))

@@ -24,11 +24,11 @@ func TestSearchWithoutAMatchOrAPatientNeedsTheProofOfTheListsSources(t *testing.
 		search    = "AllergyIntolerance?patient=7&category="
 	)
 	importLines("1", allergy, "--allow-gap")
-	requireResponse(http.MethodGet, search+"medication", "", http.StatusNotFound, "unknown_patient")
+	requireResponse(http.MethodGet, search+"medication", "", http.StatusConflict, "incomplete_list")
 	importLines("2", allergy, "--complete")
 	requireResponse(http.MethodGet, search+"medication", "", http.StatusOK, `"total":0`)
 	importLines("3", omitted+remaining+allergy, "--complete")
 	importLines("4", remaining, "--complete", "--type", "Patient", "--max-removals", "1")
-	requireResponse(http.MethodGet, search+"medication", "", http.StatusNotFound, "unknown_patient")
-	requireResponse(http.MethodGet, search+"food", "", http.StatusOK, `"total":1`)
+	requireResponse(http.MethodGet, search+"medication", "", http.StatusConflict, "incomplete_list")
+	requireResponse(http.MethodGet, search+"food", "", http.StatusConflict, "incomplete_list")
 }

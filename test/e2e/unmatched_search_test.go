@@ -27,7 +27,7 @@ func TestSearchWithoutAMatchNeedsTheProofOfAnEmptyList(t *testing.T) {
 	importLines("south", "1", formatAllergy("8", "food"))
 	importLines("south", "2", patient, "--type", "Patient")
 	requireResponse(http.MethodGet, search+"medication", "", http.StatusConflict, "incomplete_list")
-	requireResponse(http.MethodGet, search+"environment", "", http.StatusOK, `"total":1`)
+	requireResponse(http.MethodGet, search+"environment", "", http.StatusConflict, "incomplete_list")
 	importLines("south", "3", formatAllergy("8", "food")+formatAllergy("7", "medication"), "--type", "AllergyIntolerance")
 	requireResponse(http.MethodGet, search+"medication", "", http.StatusOK, `"total":1`)
 	requireResponse(http.MethodGet, search+"food", "", http.StatusOK, `"total":0`)

@@ -120,7 +120,8 @@ class ChartLoad:
         arrival = Call("chart", patient_id, "import", time.monotonic(), math.inf, value="allergy", route="import")
         self.load.calls.append(arrival)
         self.transient_ids.append(patient_id)
-        output = self.import_resources(caller, "south", [create_patient(patient_id), create_allergy(patient_id, "allergy")], "--allow-gap")
+        output = self.import_resources(caller, "south", [create_patient(patient_id), create_allergy(patient_id, "allergy")],
+                                       "--request=$export?_since=1970-01-01T00:00:00Z")
         if output is None:
             return
         arrival.end = time.monotonic()

@@ -101,6 +101,8 @@ func (c *testCluster) importLines(lines ...string) fhirimport.ImportResult {
 	defer source.Close()
 	importer := fhirimport.Cluster{Cluster: c.Connection}
 	options := fhirimport.ImportOptions{Options: bulk.Options{Concurrency: 16}, ExportedAt: time.Now(), AllowsGap: true}
+	options.Request, options.Since = &fhir.Request{}, time.Unix(0, 0) // An export of a whole server covers its lists.
+	requireNoError(c.t, options.Request.SetURL("$export", ""))
 	result, err := importer.Import(c.t.Context(), source, options)
 	requireNoError(c.t, err)
 	return result

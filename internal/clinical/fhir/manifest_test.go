@@ -82,7 +82,7 @@ func TestInvalidManifestNamesTheCause(t *testing.T) {
 		`"output":[],"link":[{"relation":"next"}]`:                                        "next page",
 		`"output":[],"request":"?_elements=id"`:                                           "_elements",
 		`"output":[],"request":"https://ehr.example/Patient/1/$export"`:                   "other patients",
-		`"output":[],"request":"?patient=1"`:                                              "other patients",
+		`"output":[],"request":"?patient=1"`:                                              "such as Patient/7",
 		`"output":[],"request":"?_type=patient"`:                                          `_type has "patient"`,
 		`"output":[],"request":"?_since=2026-01"`:                                         `_since is "2026-01"`,
 		`"output":[{"url":"https://ehr.example/1/a"},{"url":"https://ehr.example/2/a"}]`:  "may have replaced the other",

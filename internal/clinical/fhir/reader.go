@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/util/progress"
+	"pickett.example/maskstore/internal/util/rawjson"
 )
 
 const (
@@ -32,15 +33,18 @@ type Options struct {
 	ExcludedStatuses ExcludedStatuses
 	PatientMap       *PatientMap // may be nil
 	BaseURL          string      // of the exporting server; if it is empty, the references must show it
+	IsWholeServer    bool        // the request is known to select all patients, so Export.Roster needs only the withdrawn ones
 	Progress         io.Writer   // receives a progress bar; may be nil
 }
 
 // Export describes the files as a whole.
 type Export struct {
-	BaseURL       string // of the absolute references; may be empty
-	LastUpdatedAt int64  // the highest Resource.UpdatedAt
-	ModifiedAt    int64  // the files' last modification time in Unix microseconds; 0 for pipes
-	LogEventCount int64  // lines of a bulk data client's log, which are skipped
+	BaseURL          string // of the absolute references; may be empty
+	LastUpdatedAt    int64  // the highest Resource.UpdatedAt
+	ModifiedAt       int64  // the files' last modification time in Unix microseconds; 0 for pipes
+	LogEventCount    int64  // lines of a bulk data client's log, which are skipped
+	LoggedRequestURL string // of the last kickoff in that log; may be empty
+	Roster           Roster
 	// UnsupportedTypes has the types that an OperationOutcome's issue with the code not-supported mentions. It is not
 	// nil if there is such an issue, after which a type without a resource may have been left out.
 	UnsupportedTypes map[string]bool
@@ -58,10 +62,11 @@ type reader struct {
 	visit     func(Resource) error
 	fileTimes []int64 // Resource.ModifiedAt of each file
 
-	mutex    sync.Mutex // guards the following, and the calls of visit
-	export   Export
-	problems *InputError
-	baseURLs map[string]Position // the first use of each
+	mutex           sync.Mutex // guards the following, and the calls of visit
+	export          Export
+	problems        *InputError
+	kickoffPosition Position            // of Export.LoggedRequestURL
+	baseURLs        map[string]Position // the first use of each
 	// A deletion is always of the server's own resource, so these two cover only the references in resources.
 	hasRelativeReference, hasAbsoluteReference bool
 }
@@ -70,6 +75,7 @@ type reader struct {
 // time and in any order. A bad line may belong to any patient's list, so one is enough for an *InputError.
 func ReadExport(ctx context.Context, options Options, visit func(Resource) error) (Export, error) {
 	r := &reader{options: options, visit: visit, problems: NewInputError(options), baseURLs: map[string]Position{}}
+	r.export.Roster = newRoster()
 	r.export.IsVerified = options.ManifestFiles != nil
 	totalBytes, err := r.inspectFiles()
 	if err != nil {
@@ -233,11 +239,18 @@ func (r *reader) parseLine(input line) ([]Resource, error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.export.LogEventCount++
+		if members.GetString("eventId") == "kickoff" && input.position >= r.kickoffPosition {
+			r.kickoffPosition = input.position
+			r.export.LoggedRequestURL = rawjson.SplitObject(members.GetValue("eventDetail")).GetString("exportUrl")
+		}
 		return nil, nil
 	case members.GetString("resourceType") == "OperationOutcome":
 		r.addUnsupportedTypes(members)
 	}
 	resource, err := parseResource(input.text, members, digest, r.options)
+	if !r.options.IsWholeServer {
+		resource.roster = parseRosterLine(input.text, members.GetString("resourceType"), members)
+	}
 	return []Resource{resource}, err
 }
 
@@ -258,6 +271,7 @@ func (r *reader) addResources(resources []Resource) error {
 		if r.problems.problemCount > 0 {
 			continue // the input is refused, and is read on only to list its other problems
 		}
+		r.export.Roster.addResource(resource)
 		r.export.LastUpdatedAt = max(r.export.LastUpdatedAt, resource.UpdatedAt)
 		r.export.InputFingerprint += xxh3.HashStringSeed(string(resource.Name), resource.inputHash+uint64(resource.UpdatedAt))
 		r.export.Fingerprint += xxh3.HashStringSeed(string(resource.Name), binary.BigEndian.Uint64(resource.Digest.Content[:])+uint64(resource.UpdatedAt))

@@ -22,6 +22,8 @@ type Request struct {
 	Types []string  // _type
 	Since time.Time // _since, or zero
 	Until time.Time // _until or _till, or zero
+	// Patients has the patients of the parameter patient, or is nil. The export then has all resources of only those.
+	Patients map[SourcePatient]bool
 	// HasMutableFilter means that a resource can leave a _typeFilter, as when its status ends. The export then lacks that change.
 	HasMutableFilter bool
 	// PossiblePatientID is the segment that follows "patient" at the end of the path. The two segments either end the
@@ -33,9 +35,6 @@ type Request struct {
 	groupID       string   // empty unless the export has only the members of a Group
 	filters       []string // the queries of _typeFilter, sorted
 }
-
-// SelectsGroup reports whether the export has only the members of a Group.
-func (r Request) SelectsGroup() bool { return r.groupID != "" }
 
 // HasURL reports whether the request is known. Newer versions of the Bulk Data guide let a manifest omit it.
 func (r Request) HasURL() bool { return r.operationURL != "" }
@@ -72,31 +71,66 @@ func (r Request) HashSelection(resourceType string) uint64 {
 	return r.hashFilters(r.selectFilters(resourceType))
 }
 
-// HashScope is HashSelection with the filters of Patients, which a server may apply to their compartments too, and
-// without those of resourceType if one of them keeps the active resources: the filters of a type are alternatives.
-// So equal results for Patient and another type mean that the export has that type's active resources of each exported patient.
-func (r Request) HashScope(resourceType string) uint64 {
-	filters := r.selectFilters(patientType)
-	if resourceType != patientType && !r.hasMatchingFilter(resourceType, activeStatusPattern, endedStatusPattern) {
-		filters = append(filters, r.selectFilters(resourceType)...)
+// HashPatients identifies the patients that the request selects, or returns 0 for all of the server's.
+// A server may apply a filter of Patients to their other resources too. Sources' states store the result.
+func (r Request) HashPatients() uint64 {
+	if r.groupID == "" && len(r.selectFilters(patientType)) == 0 {
+		return 0
 	}
-	return r.hashFilters(filters)
+	return max(r.HashSelection(patientType), 2)
 }
 
-// SelectsOnlyActive reports whether the filters of resourceType keep the status active, but may omit other current
-// resources, such as an order on hold, a relapse, or an allergy without a clinicalStatus.
-func (r Request) SelectsOnlyActive(resourceType string) bool {
-	return r.hasMatchingFilter(resourceType, activeStatusPattern, endedStatusPattern) && !r.hasMatchingFilter(resourceType, endedStatusPattern)
+// maxCriterionCount bounds the marks that a filter adds to each list.
+const maxCriterionCount = 8
+
+// DescribeFilter returns "" if the request selects every resource of resourceType that has not ended. Otherwise it
+// returns a question mark, followed by searches whose matches it selects. Sources' states store the result.
+func (r Request) DescribeFilter(resourceType string) string {
+	filters := r.selectFilters(resourceType)
+	if len(filters) == 0 || resourceType == patientType || r.hasMatchingFilter(resourceType, endedStatusPattern) {
+		return ""
+	}
+	var criteria []string
+	for _, filter := range filters { // They are alternatives.
+		_, query, _ := strings.Cut(filter, "?")
+		parameters := slices.DeleteFunc(strings.Split(query, "&"), endedStatusPattern.MatchString)
+		if name, value, _ := strings.Cut(parameters[0], "="); len(parameters) == 1 {
+			criteria = append(criteria, FormatCriteria(name, value)...)
+		}
+	}
+	return "?" + strings.Join(criteria[:min(len(criteria), maxCriterionCount)], "&")
 }
 
-// hasMatchingFilter reports whether each parameter of some filter of resourceType matches one of patterns.
-func (r Request) hasMatchingFilter(resourceType string, patterns ...*regexp.Regexp) bool {
-	lacksMatch := func(parameter string) bool {
-		return !slices.ContainsFunc(patterns, func(pattern *regexp.Regexp) bool { return pattern.MatchString(parameter) })
+// FormatCriteria returns NAME=CODE for each alternative in the value of a search parameter, without its system.
+// It returns nil if the parameter has a modifier or an escape.
+func FormatCriteria(name, value string) (criteria []string) {
+	if strings.Contains(name, ":") || strings.Contains(value, `\`) {
+		return nil
 	}
+	for token := range strings.SplitSeq(value, ",") {
+		if system, code, hasSystem := strings.Cut(token, "|"); hasSystem && code != "" && isHL7System(system) {
+			token = code
+		}
+		criteria = append(criteria, name+"="+token)
+	}
+	return criteria
+}
+
+// isHL7System reports whether system is one of HL7's, whose codes a search usually names without it.
+func isHL7System(system string) bool {
+	return strings.HasPrefix(system, "http://terminology.hl7.org/") || strings.HasPrefix(system, "http://hl7.org/fhir/")
+}
+
+// ListFilterCriteria returns the results of FormatCriteria in filter, a result of DescribeFilter.
+func ListFilterCriteria(filter string) []string {
+	return strings.FieldsFunc(strings.TrimPrefix(filter, "?"), func(character rune) bool { return character == '&' })
+}
+
+// hasMatchingFilter reports whether each parameter of some filter of resourceType matches pattern.
+func (r Request) hasMatchingFilter(resourceType string, pattern *regexp.Regexp) bool {
 	return slices.ContainsFunc(r.selectFilters(resourceType), func(filter string) bool {
 		_, query, _ := strings.Cut(filter, "?")
-		return !slices.ContainsFunc(strings.Split(query, "&"), lacksMatch)
+		return len(slices.DeleteFunc(strings.Split(query, "&"), pattern.MatchString)) == 0
 	})
 }
 
@@ -114,9 +148,6 @@ const coreDefinitionPrefix = "http://hl7.org/fhir/StructureDefinition/"
 // filterSeparatorPattern matches the comma between two queries of _typeFilter, but none within a query.
 var filterSeparatorPattern = regexp.MustCompile(`,[ +]*([A-Z][A-Za-z]*\?)`)
 
-// activeStatusPattern matches a search parameter that selects the status active, and perhaps others.
-var activeStatusPattern = regexp.MustCompile(`^(clinical-)?status=([^=]*[,|])?active(,[^=]*)?$`)
-
 // endedStatusPattern matches a search parameter that excludes only statuses that have ended.
 var endedStatusPattern = regexp.MustCompile(
 	`^([a-z]+-)?status:not=((entered-in-error|refuted|inactive|resolved|stopped|cancelled|completed)(,|$))+$`)
@@ -132,14 +163,14 @@ var constantFilterPattern = regexp.MustCompile(`^([A-Za-z]+\?((category|class|in
 
 // knownParameters are those that parseRequest interprets, and those that are known not to restrict an export.
 var knownParameters = []string{
-	"_since", "_until", "_type", "_typeFilter",
+	"_since", "_until", "_type", "_typeFilter", "patient",
 	"_outputFormat", "_format", "_pretty", "allowPartialManifests", "includeAssociatedData", "organizeOutputBy",
 	"_till", "_container", "_isparallel", "_maxCount", // of the Azure FHIR server
 	"_exportId", "_mdm", // of HAPI FHIR
 }
 
 var errSelectsPatients = errors.New("selecting patients leaves out the source's other patients; " +
-	"pass the files without the manifest, with --exported-at and --allow-gap")
+	"name them in the parameter patient of the regular request instead")
 
 // operationPattern matches the end of an export's path, with the two segments that may name a resource.
 // An implementation guide may define its own operation, such as $davinci-data-export.
@@ -182,9 +213,6 @@ func (r *Request) parsePath(baseURL string) error {
 func checkParameters(parameters url.Values) error {
 	if parameters.Has("_elements") {
 		return errors.New("the parameter _elements leaves out elements of the resources; export without it")
-	}
-	if parameters.Has("patient") {
-		return errSelectsPatients
 	}
 	if slices.ContainsFunc(parameters["allowPartialManifests"], func(value string) bool { return !strings.EqualFold(value, "false") }) {
 		return errors.New("with allowPartialManifests, the manifest may be only the last page of the export; export without it, " +
@@ -245,11 +273,30 @@ func parseRequest(requestURL, baseURL string) (request Request, err error) {
 		}
 	}
 	request.HasMutableFilter = slices.ContainsFunc(request.filters, func(filter string) bool { return !constantFilterPattern.MatchString(filter) })
+	if request.Patients, err = parsePatients(parameters["patient"]); err != nil {
+		return request, err
+	}
 	if request.Since, err = parseTimeParameter(parameters, "_since"); err != nil {
 		return request, err
 	}
 	request.Until, err = parseTimeParameter(parameters, "_until")
 	return request, err
+}
+
+// parsePatients returns nil if the parameter patient has no values.
+func parsePatients(values []string) (map[SourcePatient]bool, error) {
+	if len(values) == 0 {
+		return nil, nil
+	}
+	patients := map[SourcePatient]bool{}
+	for text := range strings.SplitSeq(strings.Join(values, ","), ",") {
+		target := ParseReference(strings.Trim(text, " +"))
+		if !target.isPatient() {
+			return nil, fmt.Errorf("the parameter patient has %.64q, expected a reference such as Patient/7", text)
+		}
+		patients[HashPatientID(target.GetID())] = true
+	}
+	return patients, nil
 }
 
 func parseTimeParameter(parameters url.Values, name string) (time.Time, error) {

@@ -114,6 +114,7 @@ type Resource struct {
 	// It is nil if all of them name the resource's only patient.
 	MappedPatients []string
 
+	roster    rosterLine
 	inputHash uint64   // of the content before any reference was rewritten
 	baseURLs  []string // of the references that import follows; empty for a relative one
 }

@@ -127,7 +127,7 @@ func (c *creation) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	if earlier != nil {
 		return c.repeatResult(list, earlier, now)
 	}
-	if list.hasTag {
+	if list.record.HasTag {
 		return nil, Result{}, newError(ErrRepeatedCreation, "the list no longer has its resource, or the gateways' clocks differ; %s", repetitionAdvice)
 	}
 	stored, err := c.encodeEntry(list, c.formatID(now), now)

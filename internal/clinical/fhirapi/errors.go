@@ -13,7 +13,7 @@ var (
 	ErrNotFound         = errors.New("resource not found")
 	ErrNotInChart       = errors.New("the resource may be in another chart")
 	ErrUnknownPatient   = errors.New("unknown patient")
-	ErrIncompleteList   = errors.New("the list lacks resources that an import could not store")
+	ErrIncompleteList   = errors.New("the list may lack resources, because no export covers it or an import could not store them")
 	ErrInvalidList      = errors.New("the stored list is invalid")
 	ErrMultipleMatches  = errors.New("several resources match")
 	ErrRepeatedCreation = errors.New("an equal create has recently taken effect")

@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/records/provenance"
 	"pickett.example/maskstore/internal/util/rawjson"
 )
 
@@ -21,13 +22,15 @@ type Record struct {
 	IsIncomplete bool
 	// HasTag means that a Write with the Tag of the current one has changed the record within repetitionMinutes.
 	HasTag bool
+
+	marks provenance.Provenance
 }
 
 // List is a parsed Record, whose value it aliases.
 type List struct {
 	name         ListName
 	isIncomplete bool
-	hasTag       bool
+	record       Record
 	bundle       *fhir.Bundle
 	entries      []*entry // those that the API serves
 	// entriesByIdentity has several entries for one identity only if a client of the records has repeated it.
@@ -84,7 +87,8 @@ func ParseList(name ListName, record Record) (*List, error) {
 
 // newList ignores record.Value.
 func newList(name ListName, bundle *fhir.Bundle, record Record) (*List, error) {
-	l := &List{name: name, isIncomplete: record.IsIncomplete, hasTag: record.HasTag, bundle: bundle, entriesByIdentity: map[string][]*entry{}}
+	l := &List{name: name, record: record, bundle: bundle, entriesByIdentity: map[string][]*entry{}}
+	l.isIncomplete = record.IsIncomplete || (record.Exists && record.marks.HasMissingEntries())
 	for index, stored := range bundle.Entries {
 		e := newEntry(stored)
 		if !fhir.IsValidType(e.resourceType) {
@@ -126,36 +130,11 @@ func (l *List) assignIDs() {
 	}
 }
 
-// ProvesPatient reports whether the list shows that its patient exists. If not, call chart.HasEntries for its PatientList.
-func (l *List) ProvesPatient() bool { return len(l.entries) > 0 || l.isIncomplete }
-
-// NeedsPatient reports whether only the chart's Patient can show that the list is complete, because it has neither
-// a mark nor an imported resource of its type.
-func (l *List) NeedsPatient() bool {
-	isProof := func(e *entry) bool {
-		return e.resourceType == l.name.Type && (e.resourceType == patientType || e.stored.HasSource())
-	}
-	return !l.isIncomplete && !slices.ContainsFunc(l.entries, isProof)
-}
-
-// ListSources returns the names of the sources that have a resource of the list's type in it.
-func (l *List) ListSources() (sources []string) {
-	for _, e := range l.entries {
-		if source := e.stored.GetSourceName(); e.resourceType == l.name.Type && source != "" && !slices.Contains(sources, source) {
-			sources = append(sources, source)
-		}
-	}
-	return sources
-}
+// IsIncomplete reports whether the list may lack a resource.
+func (l *List) IsIncomplete() bool { return l.isIncomplete }
 
 // SetIncomplete has the effect of Record.IsIncomplete.
 func (l *List) SetIncomplete() { l.isIncomplete = true }
-
-// NewUnknownPatientError returns the error for a list whose patient nothing proves.
-func NewUnknownPatientError(name ListName) error {
-	return newError(ErrUnknownPatient, "the store has no Patient/%s, so it cannot say which %s resources that patient has",
-		name.PatientID, name.Type)
-}
 
 // Resource is a resource as the API serves it.
 type Resource struct {

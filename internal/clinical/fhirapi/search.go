@@ -138,19 +138,6 @@ func (s *Search) addIDs(ids []string) error {
 	return nil
 }
 
-// LacksMatch reports whether the result of s would say that the patient has no such resource.
-func (l *List) LacksMatch(s *Search) bool {
-	return !l.isIncomplete && l.name.Type != patientType && len(l.findMatches(s)) == 0
-}
-
-// SelectsOnlyActive reports whether every match of s has the status active.
-func (s *Search) SelectsOnlyActive() bool {
-	isActive := func(value string) bool {
-		return value == "active" || (strings.HasSuffix(value, "|active") && !strings.Contains(value, ","))
-	}
-	return slices.ContainsFunc(slices.Concat(s.query["status"], s.query["clinical-status"]), isActive)
-}
-
 func (l *List) findMatches(s *Search) (matches []*entry) {
 	for _, e := range l.entries {
 		lacksID := slices.ContainsFunc(s.idSets, func(ids []string) bool { return !slices.Contains(ids, e.id) })

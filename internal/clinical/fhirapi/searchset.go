@@ -13,6 +13,8 @@ import (
 // entryOverheadBytes is about what a search result adds to a stored resource, apart from the base URL.
 const entryOverheadBytes = 320
 
+const subsetMember = `"meta":{"tag":[{"system":"http://terminology.hl7.org/CodeSystem/v3-ObservationValue","code":"SUBSETTED"}]},`
+
 // RunSearch returns the Bundle of the matches of s, whose list is l. baseURL is that of the API, and needs no escapes in JSON.
 func (l *List) RunSearch(s *Search, baseURL string) []byte {
 	matches := l.findMatches(s)
@@ -31,6 +33,8 @@ func (l *List) RunSearch(s *Search, baseURL string) []byte {
 	warning := l.findWarning(s)
 	if warning == nil {
 		text = fmt.Appendf(text, `"total":%d,`, matchCount)
+	} else {
+		text = append(text, subsetMember...)
 	}
 	text = s.appendLink(append(text, `"link":[`...), "self", baseURL, s.query)
 	if hasNextPage {

@@ -68,7 +68,7 @@ func (u *update) Apply(list *List, now time.Time) ([]byte, Result, error) {
 	if u.versionID != current.VersionID {
 		return nil, Result{}, newError(ErrVersionConflict, "its version is %q, not %.64q; read it again", current.VersionID, u.versionID)
 	}
-	if list.hasTag { // A whole earlier list has returned, with its versions.
+	if list.record.HasTag { // A whole earlier list has returned, with its versions.
 		return nil, Result{}, newError(ErrVersionConflict, "a later write has undone an equal update; %s", repetitionAdvice)
 	}
 	if err := u.validateChange(served, sent, references); err != nil {

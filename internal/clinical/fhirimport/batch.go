@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/chart"
 	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -68,7 +69,7 @@ func (r *importRun) newListUpdate(ctx context.Context, list plan.List) (update *
 func (b *batch) run(ctx context.Context) error {
 	shard, _, err := bulk.ReadState[ledgerShard](ctx, b.store, formatShardKey(b.source.Name, b.shard))
 	var undoSteps map[string][]merge.Step
-	if err == nil && b.source.IsUndo {
+	if err == nil && b.source.IsUndo && b.pass != passCoverage {
 		undoSteps, _, err = b.readSteps(ctx, b.shard, shard.UndoLogs)
 	}
 	if err != nil {
@@ -119,7 +120,8 @@ func (b *batch) storeResults(ctx context.Context) error {
 			writes = append(writes, list)
 		}
 		list.storedLedger = list.result.Ledger
-		hasContent := len(list.result.Ledger.Rows) > 0 || list.result.Ledger.HasPatientMerge()
+		hasContent := len(list.result.Ledger.Rows) > 0 || list.result.Ledger.HasPatientMerge() ||
+			list.result.Ledger.Coverage != list.ledger.Coverage
 		hasNewLedger := hasContent && !reflect.DeepEqual(list.result.Ledger, list.ledger)
 		if list.needsWrite || list.result.IsAheadOfLedger || hasNewLedger {
 			ledgers[list.Key], steps = list.result.Ledger, append(steps, list.result.Steps...)
@@ -237,7 +239,7 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 		Source: b.source, Key: list.Key, Version: current.Version, Record: bulk.GetPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
 		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Snapshot: list.result.Snapshot, IsBlocked: list.isBlocked,
-		ListTypes: list.listTypes, IsDeparturePass: b.pass.isDeparture(), IsReassigned: b.bindings.isListReassigned(list.Key),
+		Coverage: b.selectCoverage(list), ListTypes: list.listTypes, IsDeparturePass: b.pass.isDeparture(), IsReassigned: b.bindings.isListReassigned(list.Key),
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)
@@ -296,6 +298,17 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 	}
 	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
 	list.lacksListTypes = !list.needsWrite && lacksListTypes(current, list.listTypes)
+	return nil
+}
+
+// selectCoverage returns merge.Input.Coverage for the current pass.
+func (b *batch) selectCoverage(list *listUpdate) *listcoverage.Verdict {
+	switch {
+	case b.pass.isDeparture(): // The write that removes a patient's entries also ends the coverage.
+		return &listcoverage.Verdict{}
+	case b.pass == passChanges, b.pass == passCoverage:
+		return &list.Coverage
+	}
 	return nil
 }
 

@@ -350,7 +350,12 @@ func (r *historyRunner) runCommand(source string, words []string, expected strin
 	for _, conflict := range conflicts {
 		labels = append(labels, labelConflict(conflict))
 	}
-	if !slices.Equal(slices.Sorted(slices.Values(labels)), slices.Sorted(strings.FieldsSeq(expected))) {
+	// A label may have a second form, which the repetition of a killed command reports once the chart has the new person.
+	isExpected := func(label, forms string) bool {
+		first, second, _ := strings.Cut(forms, "/")
+		return label == first || (label == second && r.killsCommands)
+	}
+	if !slices.EqualFunc(slices.Sorted(slices.Values(labels)), slices.Sorted(strings.FieldsSeq(expected)), isExpected) {
 		r.t.Fatalf("the conflicts are %q, expected %q: %v", labels, expected, conflicts)
 	}
 }

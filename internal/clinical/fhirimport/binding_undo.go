@@ -156,8 +156,8 @@ func selectAdditions(steps []merge.Step, number int64) []merge.Step {
 
 // revertBindings takes the undone runs back from the bindings and the charts. The charts come first, because only
 // the stored bindings show a repeated undo which members it must release.
-func (s *bindingStage) revertBindings(ctx context.Context) error {
-	err := s.decideBindings(ctx, func(string, merge.Ledger) error { return nil })
+func (s *bindingStage) revertBindings(ctx context.Context, visit ledgerVisitor) error {
+	err := s.decideBindings(ctx, visit)
 	if err != nil || s.options.IsDryRun {
 		return err
 	}

@@ -80,7 +80,14 @@ func (s *bindingStage) applyVerdicts(stored bindingMap, verdicts []verdict) bind
 	bindings := make(bindingMap, max(len(stored), len(verdicts)))
 	maps.Copy(bindings, stored)
 	for _, next := range verdicts {
-		binding := *cmp.Or(next.Base, new(bindings[next.Patient]))
+		binding := bindings[next.Patient]
+		if next.Coverage != nil {
+			binding.Coverage = s.listCoverage.numberEntries(*next.Coverage)
+			bindings[next.Patient] = binding
+			continue
+		}
+		binding = *cmp.Or(next.Base, &binding)
+		binding.Coverage = bindings[next.Patient].Coverage
 		binding.SourceID = cmp.Or(next.SourceID, binding.SourceID)
 		if s.source.RunNumber == 0 { // the command is no run, so nothing undoes it
 			binding.State = next.State
@@ -114,7 +121,6 @@ func (s *bindingStage) updateGaps(patient fhir.SourcePatient, binding *identity.
 	if s.coverage.Export.Sequence == 0 {
 		return
 	}
-	s.openMemberGaps(patient, binding)
 	// The export has no resource of a patient who claims no chart, so it leaves out nothing of that patient either.
 	isAbsent := len(binding.ListCharts()) == 0
 	if isAbsent || (binding.ChartID != "" && !s.blocked.hasChart(binding.ChartID)) {
@@ -135,10 +141,6 @@ func (s *bindingStage) updateGaps(patient fhir.SourcePatient, binding *identity.
 			IsComplete: slices.Contains(s.coverage.CompleteTypes, resourceType),
 			Cause:      cause,
 			RunNumber:  runNumber,
-		}
-		isOmitted := resourceType == "Patient" && gap.IsComplete && s.blocked.hasSkippedRemoval(patient)
-		if isOmitted && cause == identity.Skipped && s.selectsGroup(s.state.getCoverage(s.state.Runs)) {
-			gap.Cause = identity.SkippedOmission
 		}
 		binding.Gaps = identity.AddGap(binding.Gaps, gap)
 	}

@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/fhir"
 	"pickett.example/maskstore/internal/clinical/fhirimport/identity"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
 	"pickett.example/maskstore/internal/records/erasurelist"
@@ -35,7 +36,6 @@ type bindingStage struct {
 	// changedCharts has the IDs of addChangedList, by the chart's shard.
 	changedCharts *plan.ShardQueue[string]
 	blocked       *blockedCharts
-	group         *groupMembers // see newGroupMembers
 	split         *splitCharts
 
 	stageMutex     sync.Mutex                     // guards the following
@@ -45,7 +45,6 @@ type bindingStage struct {
 	unbindRequests map[fhir.SourcePatient]string  // the importRun.unboundIDs that were not found yet
 	confirmed      []verdict                      // of the confirmations that have applied
 	leavers        map[fhir.SourcePatient]*leaver // the patients whose entries leave their former charts
-	absenceChanges map[fhir.SourcePatient]bool    // true for an omitted duplicate, and false for one that returns
 	// confirmedChartSources has the names of the sources that are or were bound to the charts of those confirmations.
 	confirmedChartSources map[string]bool
 	// reassignedCharts has the IDs of the charts from which the command moves a patient, or that get another person.
@@ -62,6 +61,8 @@ type verdict struct {
 	// Base, unless nil, replaces the stored binding first. It has what no undo of this command reverts.
 	Base  *identity.Binding
 	State identity.State
+	// Coverage, unless nil, is all that the verdict changes.
+	Coverage *listcoverage.Log
 }
 
 // patientCase is what one command knows about one patient.
@@ -81,7 +82,7 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 	s := &bindingStage{
 		importRun:        r,
 		coverage:         coverage,
-		derivesBindings:  !r.state.HasCheckedBindings,
+		derivesBindings:  !r.state.HasCheckedBindings || !r.state.HasCoverage,
 		confirmations:    groupConfirmations(r.options.Resolutions),
 		rows:             plan.NewShardQueue[identity.LedgerRow](r.plan.Options),
 		requests:         plan.NewShardQueue[chartRequest](r.plan.Options),
@@ -89,11 +90,9 @@ func (r *importRun) newBindingStage(coverage identity.Coverage) *bindingStage {
 		verdicts:         plan.NewShardQueue[verdict](r.plan.Options),
 		changedCharts:    plan.NewShardQueue[string](r.plan.Options),
 		blocked:          newBlockedCharts(slices.Sorted(maps.Keys(r.plan.Types))),
-		group:            r.newGroupMembers(),
 		split:            &splitCharts{chartIDs: map[fhir.SourcePatient][]string{}},
 		unbindRequests:   map[fhir.SourcePatient]string{},
 		leavers:          map[fhir.SourcePatient]*leaver{},
-		absenceChanges:   map[fhir.SourcePatient]bool{},
 		reassignedCharts: map[string]bool{},
 		vacatedCharts:    map[string]bool{},
 		departures:       map[string][]erasurelist.SourcePatient{},
@@ -120,7 +119,6 @@ func (s *bindingStage) planBindings(ctx context.Context, visit ledgerVisitor) er
 	if err := s.decideBindings(ctx, visit); err != nil {
 		return err
 	}
-	s.findNewMembers()
 	if err := s.planDepartures(ctx); err != nil {
 		return err
 	}
@@ -225,8 +223,11 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 			continue
 		}
 		base, isUnbound := s.computeBase(current), s.takeUnbindRequest(current)
-		s.addGroupClaim(current, base)
-		if !s.needsRequests(current, s.applyClaim(base, current)) && !isUnbound {
+		next := s.applyClaim(base, current)
+		if err := s.decideCoverage(current, base, next, isUnbound); err != nil {
+			return err
+		}
+		if !s.needsRequests(current, next) && !isUnbound {
 			continue
 		}
 		tasks = append(tasks, bulk.Task{Run: func(ctx context.Context) error {
@@ -234,6 +235,18 @@ func (s *bindingStage) decideCases(ctx context.Context, submit bulk.SubmitFunc, 
 		}})
 	}
 	return runAndWait(ctx, submit, tasks)
+}
+
+// decideCoverage queues the patient's log if the command changes it. base and next are as in decidePatient.
+func (s *bindingStage) decideCoverage(current *patientCase, base, next identity.Binding, isUnbound bool) error {
+	if isUnbound {
+		next.Unbind()
+	}
+	log, err := s.listCoverage.decidePatient(current, base, next)
+	if err != nil || slices.Equal(log, current.stored.Coverage) {
+		return err
+	}
+	return s.addVerdict(verdict{Patient: current.patient, Coverage: &log})
 }
 
 // needsRequests reports whether the binding next may differ from the stored one, or the export needs its chart's person.

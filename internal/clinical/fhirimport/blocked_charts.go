@@ -31,14 +31,11 @@ type blockedCharts struct {
 	hasSkipped bool                           // any of these sets is not empty
 	// isBound has each blocked patient, and is true if that is bound to the chart that it claims.
 	isBound map[fhir.SourcePatient]bool
-	// removedPatients has those of SkipPatientRemoval.
-	removedPatients map[fhir.SourcePatient]bool
 }
 
 func newBlockedCharts(types []string) *blockedCharts {
 	return &blockedCharts{
 		types: types, charts: map[uint64]typeSet{}, patients: map[fhir.SourcePatient]typeSet{}, isBound: map[fhir.SourcePatient]bool{},
-		removedPatients: map[fhir.SourcePatient]bool{},
 	}
 }
 
@@ -95,19 +92,6 @@ func (b *blockedCharts) SkipChange(key string, patient fhir.SourcePatient) {
 	defer b.mutex.Unlock()
 	b.patients[patient] |= skippedTypes
 	b.hasSkipped = true
-}
-
-// SkipPatientRemoval implements plan.BlockedLists.
-func (b *blockedCharts) SkipPatientRemoval(patient fhir.SourcePatient) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.removedPatients[patient] = true
-}
-
-func (b *blockedCharts) hasSkippedRemoval(patient fhir.SourcePatient) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.removedPatients[patient]
 }
 
 // listSkippedTypes returns the sorted types of which a patient of the charts with chartIDs may miss a change.

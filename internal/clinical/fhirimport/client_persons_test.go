@@ -253,7 +253,7 @@ func TestBlockedFormerMemberHasNoEmptyAnswer(t *testing.T) {
 	t.Parallel()
 	for _, ending := range []string{"confirmation", "undo", "return"} {
 		t.Run(ending, func(t *testing.T) {
-			m := &answerModel{testCluster: newMemoryCluster(t)}
+			m := newMemoryCluster(t)
 			other, renamed := formatPatient(1, "C", 1960), formatPatient(0, "B", 1940)
 			m.checkConflicts(m.newRequestImport(1, groupPatients, formatPatient(0, "A", 1940), other))
 			conflicts := m.checkConflicts(m.newRequestImport(2, groupPatients, renamed, other), identityReason)
@@ -261,14 +261,14 @@ func TestBlockedFormerMemberHasNoEmptyAnswer(t *testing.T) {
 			m.checkMark(patientKey, false)
 			omission := m.newRequestImport(4, groupPatients, other)
 			m.requireImport(omission)
-			m.checkMark(patientKey, true)
-			if m.readsAsEmpty(0) {
+			m.checkMark(formatKey(0), true)
+			if m.readsAsEmpty() {
 				t.Error("the list reads as empty, although the patient may have left the Group before the export of allergies")
 			}
 			switch ending {
 			case "confirmation":
 				m.requireImport(omission.resolveConflicts(merge.ConfirmIdentity, conflicts...))
-				m.checkCodes(patientKey)
+				m.checkCodes(patientKey, "A") // A former member keeps its entries.
 			case "undo":
 				_, err := m.undoRun("north-4")
 				requireNoError(t, err)
@@ -278,7 +278,7 @@ func TestBlockedFormerMemberHasNoEmptyAnswer(t *testing.T) {
 				m.checkCodes(patientKey, "B")
 			}
 			m.checkMark(patientKey, false)
-			if m.readsAsEmpty(0) {
+			if m.readsAsEmpty() {
 				t.Errorf("the list reads as empty after the %s", ending)
 			}
 		})

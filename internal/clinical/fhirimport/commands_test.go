@@ -67,7 +67,7 @@ func TestSourcesAreKilledAndImportAgainBesideEdits(t *testing.T) {
 	var group sync.WaitGroup
 	for index, source := range []string{"east", "north", "south"} {
 		r.WriteFile(source, formatAllergies(source)...)
-		commandLine := fmt.Sprintf("import --source %s --shared-patient-ids --allow-gap --concurrency 8 %[1]s", source)
+		commandLine := fmt.Sprintf("import --source %s --shared-patient-ids --complete --concurrency 8 %[1]s", source)
 		command := r.NewCommand(commandLine)
 		requireNoError(t, command.Start())
 		ctx, cancel := context.WithCancel(t.Context())

@@ -64,6 +64,14 @@ func (c coverage) findEnd(resourceType string) int64 {
 	return 0
 }
 
+// findLastEnd returns the time of the last imported export of resourceType, or 0.
+func (c coverage) findLastEnd(resourceType string) int64 {
+	if periods := c[resourceType]; len(periods) > 0 {
+		return periods[len(periods)-1].Until
+	}
+	return 0
+}
+
 // findSelection returns the SelectionHash of the last export of resourceType, or 0.
 func (c coverage) findSelection(resourceType string) uint64 {
 	if periods := c[resourceType]; len(periods) > 0 {
@@ -142,7 +150,7 @@ func (r *importRun) isFirstExport(export order.Export) bool {
 // getExportCoverage returns what the import of export adds to the source's coverage.
 func (r *importRun) getExportCoverage(export order.Export) coverage {
 	hasSince := !r.options.Since.IsZero()
-	isKnownPeriod := hasSince || r.plan.Options.IsComplete || r.isFirstExport(export)
+	isKnownPeriod := hasSince || r.plan.Options.IsComplete || (r.isFirstExport(export) && r.options.getNamedPatients() == nil)
 	// A date in the future would hide every gap until then.
 	if export.IsMisdated() && r.isFirstExport(export) {
 		return coverage{otherTypes: {{}}}
@@ -161,7 +169,7 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 	added := coverage{otherTypes: {{}}}
 	types := r.listCoveredTypes(imported)
 	// Without a manifest, the file of a type may have been lost.
-	if r.options.Request != nil && len(r.plan.Options.RequestedTypes)+len(r.result.OtherTypes) == 0 &&
+	if r.plan.Options.ManifestFiles != nil && len(r.plan.Options.RequestedTypes)+len(r.result.OtherTypes) == 0 &&
 		r.plan.Export.UnsupportedTypes == nil {
 		types = append(types, otherTypes)
 	}
@@ -186,7 +194,7 @@ func (r *importRun) getExportCoverage(export order.Export) coverage {
 // checkCoverage refuses an export that may not follow the imported ones without a gap.
 func (r *importRun) checkCoverage(export order.Export) error {
 	switch {
-	case !r.plan.HasFiles() || r.plan.Options.IsComplete || r.options.AllowsGap:
+	case !r.plan.HasFiles() || r.plan.Options.IsComplete || r.options.AllowsGap || r.options.getNamedPatients() != nil:
 		return nil
 	case r.options.Since.IsZero() && r.isFirstExport(export):
 		return errors.New("nothing shows that the files have all of the source's resources, so no list was written; " +

@@ -17,7 +17,13 @@ func (c *testCluster) newIncrement(sinceDay, day int, lines ...string) testImpor
 
 // addManifest gives i the request of a manifest that has no parameters.
 func (i testImport) addManifest() testImport {
+	i.input.ManifestFiles = map[string]fhir.ManifestFile{}
+	return i.addServerRequest()
+}
+
+func (i testImport) addServerRequest() testImport {
 	i.Request = &fhir.Request{}
+	_ = i.Request.SetURL("$export", "") // The URL is valid.
 	return i
 }
 
@@ -47,7 +53,7 @@ func TestFirstExportOfASourceMustNotBeIncremental(t *testing.T) {
 func TestFilesOutsideTheRegularExportsCloseNoGap(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1))
-	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("b", 1, "egg")), 2)) // with AllowsGap
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("b", 1, "egg")), 2).omitRequest()) // with AllowsGap
 	c.checkRefusal(c.newIncrement(2, 3, formatAllergy("c", 0, "soy")), "end at 2026-01-01")
 }
 
@@ -110,7 +116,7 @@ func TestSourceOfAnEarlierFormatContinuesAfterItsLastExport(t *testing.T) {
 
 func TestCorrectionAfterAnUpgradeClosesNoGap(t *testing.T) {
 	c := newUpgradedCluster(t, openReleasedBackup(t, "format-2/records.backup", "format-2/secrets.toml"))
-	correction := c.newImport("north", formatAllergy("new", 2, "fish"))
+	correction := c.newImport("north", formatAllergy("new", 2, "fish")).omitRequest()
 	correction.ExportedAt = getDay(5)
 	c.checkConflicts(correction, merge.ReasonBothChanged)
 	c.checkRefusal(c.newIncrement(4, 6, formatAllergy("newer", 2, "egg")), "end at 2026-01-03")

@@ -19,8 +19,8 @@ func TestExportsWithUntilProveNewPatientsOnlyAfterOneWithoutIt(t *testing.T) {
 			c.checkConflicts(c.newRequestImport(day+2, addUntil(addSince(serverRequest, day), day+1), formatPatient(0, "A", 1940)))
 		}
 		c.checkExported(false)
-		if sources := c.listSourcesWithoutAllergies(1); len(sources) > 0 {
-			t.Errorf("the sources without allergies are %q, expected none for the patient of the complete export", sources)
+		if !c.isServed(1) {
+			t.Error("the list of the complete export's patient is not served")
 		}
 		c.checkConflicts(c.newRequestImport(untilCount+3, addSince(serverRequest, untilCount+1)))
 		c.checkExported(true)
@@ -58,9 +58,10 @@ func TestLastCompleteExportDecidesWhetherOnlyActiveResourcesAreProven(t *testing
 		next := c.newRequestImport(index+1, serverRequest+test.filters, formatPatient(0, "A", 1940))
 		next.AllowsGap = true
 		c.checkConflicts(next)
-		c.checkExported(true)
-		if actual := c.readAllergyEvidence(0).IsActiveOnly; actual != test.isActiveOnly {
-			t.Errorf("IsActiveOnly is %t after %q, expected %t", actual, test.filters, test.isActiveOnly)
+		c.checkExported(!test.isActiveOnly)
+		c.checkMark(formatKey(0), test.isActiveOnly)
+		if c.searchList(0, "clinical-status=active") == nil {
+			t.Errorf("the search for active allergies fails after %q", test.filters)
 		}
 	}
 }

@@ -4,40 +4,51 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/clinical/bulk"
-	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
-	"pickett.example/maskstore/internal/records"
-	"pickett.example/maskstore/internal/records/envelope"
-	"pickett.example/maskstore/internal/records/provenance"
+	"pickett.example/maskstore/internal/clinical/fhirapi"
 )
 
-func (c *testCluster) readValue(key string) ([]byte, error) {
-	record, err := c.Records.Read(c.t.Context(), key)
-	return record.Value, err
-}
-
-// readAllergyEvidence returns the result of ReadPatientEvidence for the chart with chartID.
-func (c *testCluster) readAllergyEvidence(chartID int) PatientEvidence {
-	c.t.Helper()
-	patient, err := c.Records.Read(c.t.Context(), formatListKey(chartID, patientType))
+// searchList returns the list that the FHIR API would use for an allergy search of the chart with chartID, or nil if that
+// would fail or have a warning. query has further parameters.
+func (c *testCluster) searchList(chartID int, query string) *fhirapi.List {
+	readRecord := func(resourceType string) fhirapi.Record {
+		record, err := c.Records.Read(c.t.Context(), formatListKey(chartID, resourceType))
+		requireNoError(c.t, err)
+		return fhirapi.NewRecord(record.Value, record.Exists(), record.Provenance)
+	}
+	request, err := fhirapi.ParseRequest("GET", allergyType, fmt.Sprintf("patient=%d&%s", chartID, query))
 	requireNoError(c.t, err)
-	evidence, err := ReadPatientEvidence(patient.Plaintext, allergyType, c.readValue)
-	requireNoError(c.t, err)
-	return evidence
+	list, err := fhirapi.ParseList(request.Search.List, readRecord(allergyType))
+	if err == nil {
+		err = list.CheckMarks(request.Search)
+	}
+	if err == nil && list.NeedsPatient(request.Search) {
+		err = list.CheckPatient(fhirapi.ParsePatient(readRecord(patientType), allergyType))
+	}
+	if err != nil || list.IsIncomplete() {
+		return nil
+	}
+	return list
 }
 
-func (c *testCluster) listSourcesWithoutAllergies(chartID int) []string {
-	return c.readAllergyEvidence(chartID).SourcesWithoutType
+// isServed reports whether the FHIR API would serve the allergies of the chart with chartID as complete.
+func (c *testCluster) isServed(chartID int) bool {
+	return c.searchList(chartID, "") != nil
 }
 
-// checkExported checks whether an empty allergy list is an answer for patient 0.
+// readsAsEmpty reports whether the FHIR API would answer that patient 0 has no allergies.
+func (c *testCluster) readsAsEmpty() bool {
+	return c.isServed(0) && len(c.ListCodes(formatKey(0))) == 0
+}
+
+// checkExported checks whether the allergy list of patient 0 is an answer.
 func (c *testCluster) checkExported(expected bool) {
 	c.t.Helper()
-	if sources := c.listSourcesWithoutAllergies(0); (len(sources) == 0) != expected {
-		c.t.Errorf("the sources without allergies are %q; expected an exported type: %t", sources, expected)
+	if actual := c.isServed(0); actual != expected {
+		c.t.Errorf("the list of patient 0 is served: %t, expected %t", actual, expected)
 	}
 }
 
@@ -66,7 +77,7 @@ func TestTypeThatNoSourceHasExportedIsNoAnswer(t *testing.T) {
 			c := newMemoryCluster(t)
 			c.checkConflicts(c.newImport("north", patient).markComplete())
 			c.checkExported(false)
-			c.checkConflicts(c.newImport("north", formatAllergy("b", 2, "egg"))) // a correction covers no period
+			c.checkConflicts(c.newImport("north", formatAllergy("b", 2, "egg")).omitRequest()) // a correction covers no period
 			c.checkExported(false)
 			next := cover(c)
 			next.MaxRemovals = new(int64(1))
@@ -101,55 +112,6 @@ func TestMisdatedFirstExportCoversOnlyItsOwnTypes(t *testing.T) {
 	c.checkExported(false)
 }
 
-// dropEvidence gives the source north, and the Patient of chart 0, the form in which release 0.6.0 stores them.
-func (c *testCluster) dropEvidence() {
-	store := &bulk.StateStore{Cluster: c.Connection}
-	requireNoError(c.t, bulk.UpdateState(c.t.Context(), store, formatSourceKey("north"), func(state *sourceState) error {
-		state.Evidence = evidence{}
-		delete(state.Coverage, otherTypes)
-		for index := range state.Runs {
-			state.Runs[index].Evidence = evidence{}
-			delete(state.Runs[index].Coverage, otherTypes)
-		}
-		return nil
-	}))
-	_, err := c.Records.Update(c.t.Context(), formatListKey(0, patientType), func(current records.Record) (envelope.Plaintext, error) {
-		marks := provenance.Decode(current.Plaintext)
-		marks.SetArrival("north", provenance.Arrival{})
-		return marks.AttachToSuccessor(current.Plaintext, current.Version), nil
-	})
-	requireNoError(c.t, err)
-}
-
-// 0.6 user-16, s2chart-4
-func TestSourceOfAnEarlierReleaseProvesOnlyWhatItHasRecorded(t *testing.T) {
-	const patients, allergies = "$export?_type=Patient", "$export?_type=AllergyIntolerance"
-	for name, test := range map[string]struct {
-		allergyRequest        string
-		allergyDay            int
-		expected, afterChange bool
-	}{
-		"no export":    {"", 0, false, false},
-		"other Group":  {"Group/1/" + allergies, 3, false, false},
-		"older export": {allergies, 1, false, true},
-		"same day":     {allergies, 2, true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newMemoryCluster(t)
-			c.checkConflicts(c.newRequestImport(2, patients, formatPatient(0, "A", 1940)))
-			if test.allergyRequest != "" {
-				c.checkConflicts(c.newRequestImport(test.allergyDay, test.allergyRequest, formatAllergy("a", 1, "soy")))
-			}
-			c.dropEvidence()
-			c.checkExported(test.expected)
-			next := c.newRequestImport(4, "$export?_since=2026-01-01T00:00:00Z", formatPatient(2, "C", 1960))
-			next.AllowsGap = true
-			c.checkConflicts(next)
-			c.checkExported(test.afterChange)
-		})
-	}
-}
-
 func TestInterruptedFirstExportOfATypeIsNoAnswer(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)).markComplete())
@@ -179,14 +141,31 @@ func TestLostFileOfAWholeTypeIsNoticed(t *testing.T) {
 }
 
 // newRequestImport returns the import of a manifest whose request ends in request. It is complete without a _since.
+// The increment of a Group gets a roster with the patients 0 to 9.
 func (c *testCluster) newRequestImport(day int, request string, lines ...string) testImport {
+	if strings.HasPrefix(request, "Group/") && strings.Contains(request, "_since") {
+		lines = append(slices.Clip(lines), formatGroup(0, 1, 2, 3, 4, 5, 6, 7, 8, 9))
+	}
+	return c.newExactImport(day, request, lines...)
+}
+
+func formatGroup(memberIDs ...int) string {
+	var members []string
+	for _, id := range memberIDs {
+		members = append(members, fmt.Sprintf(`{"entity":{"reference":"Patient/%d"}}`, id))
+	}
+	return `{"resourceType":"Group","id":"1","member":[` + strings.Join(members, ",") + `]}`
+}
+
+// newExactImport is newRequestImport with only lines.
+func (c *testCluster) newExactImport(day int, request string, lines ...string) testImport {
 	operation, query, _ := strings.Cut(request, "?")
 	path := filepath.Join(filepath.Dir(c.writeLines(lines...)[0]), "manifest.json")
 	manifest := strings.NewReplacer("$export", operation, `"type":"AllergyIntolerance",`, "").
 		Replace(formatManifest(getDay(day), query, len(lines)))
 	requireNoError(c.t, os.WriteFile(path, []byte(manifest), 0o600))
 	next := c.newImport("north").refuseGaps()
-	next.input.IsComplete = !strings.Contains(query, "_since")
+	next.input.IsComplete = !strings.Contains(query, "_since") && !strings.Contains(query, "patient=")
 	requireNoError(c.t, ApplyManifest(path, &next.input, &next.ImportOptions))
 	return next
 }
@@ -251,7 +230,7 @@ func TestExportOfATypeIsAnAnswerOnlyForThePatientsThatItSelects(t *testing.T) {
 		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fcategory%3Dfood&", false},
 		{"Group/1/$export", "Group/1/$export?", false}, // s3client-12: the patient may have left between the exports.
 		{"Group/1/$export", "$export?", true},
-		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fclinical-status%3Dactive&", true},
+		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fclinical-status%3Dactive&", false},
 		// inactive-filter
 		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fverification-status:not%3Drefuted,entered-in-error&", true},
 		{"$export", "$export?_typeFilter=AllergyIntolerance%3Fclinical-status%3Dinactive&", false},
@@ -313,7 +292,7 @@ func TestMemberWhoJoinsInACompleteExportOfPatientsHasNoEmptyList(t *testing.T) {
 	c := newMemoryCluster(t)
 	first, second := addLastUpdated(formatPatient(1, "B", 1950), 1), addLastUpdated(formatPatient(0, "A", 1940), 1)
 	c.checkConflicts(c.newRequestImport(2, "Group/1/$export?_type=Patient,AllergyIntolerance", first, formatAllergy("a", 1, "soy")))
-	c.checkConflicts(c.newRequestImport(3, "Group/1/$export?_type=Patient", first, second), merge.ReasonOutOfDate)
+	c.checkConflicts(c.newRequestImport(3, "Group/1/$export?_type=Patient", first, second))
 	c.checkMark(formatKey(0), true)
 	c.checkExported(false)
 }

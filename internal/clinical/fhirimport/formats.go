@@ -5,8 +5,9 @@ import (
 
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/fhirimport/ledger"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/order"
-	"pickett.example/maskstore/internal/records/provenance"
+	"pickett.example/maskstore/internal/records/stateformat"
 )
 
 // This file converts the working types of import's own records to and from the frozen types of package ledger.
@@ -50,7 +51,11 @@ func (r *registry) ConvertToStored() any {
 	return ledger.Registry{Sources: ledger.ConvertSlice(r.Sources, convert)}
 }
 
-func (r *registry) DecodeStored(_ byte, decoder *gob.Decoder) error {
+// SelectFormat locks out the commands of release 0.7.0, which would change lists without changing their coverage.
+func (r *registry) SelectFormat() byte { return stateformat.Coverage }
+
+func (r *registry) DecodeStored(format byte, decoder *gob.Decoder) error {
+	r.admitsEarlierReleases = format < stateformat.Coverage
 	var stored ledger.Registry
 	err := decoder.Decode(&stored)
 	convert := func(source ledger.RegisteredSource) registeredSource { return registeredSource(source) }
@@ -103,9 +108,10 @@ func (s *sourceState) ConvertToStored() any {
 		PartialBackupTimes: s.PartialBackupTimes,
 		UntimedBefore:      s.UntimedBefore,
 		Coverage:           encodeCoverage(s.Coverage),
-		Evidence:           encodeEvidence(s.Evidence),
+		Periods:            ledger.EncodePeriods(s.Periods),
 		HasCheckedBindings: s.HasCheckedBindings,
 		FirstVersionedRun:  s.FirstVersionedRun,
+		HasCoverage:        s.HasCoverage,
 	}
 }
 
@@ -139,9 +145,10 @@ func decodeSource(stored ledger.Source) sourceState {
 		PartialBackupTimes: stored.PartialBackupTimes,
 		UntimedBefore:      stored.UntimedBefore,
 		Coverage:           decodeCoverage(stored.Coverage),
-		Evidence:           decodeEvidence(stored.Evidence),
+		Periods:            decodePeriods(stored.Periods, stored.Evidence, stored.Coverage),
 		HasCheckedBindings: stored.HasCheckedBindings,
 		FirstVersionedRun:  stored.FirstVersionedRun,
+		HasCoverage:        stored.HasCoverage,
 	}
 }
 
@@ -179,32 +186,11 @@ func decodeCoverage(stored map[string][]ledger.Period) coverage {
 	})
 }
 
-func encodeEvidence(value evidence) ledger.Evidence {
-	return ledger.Evidence{
-		IsRecorded: value.IsRecorded, Arrival: ledger.Arrival(value.Arrival), LegacyArrival: ledger.Arrival(value.LegacyArrival),
-		Proofs: ledger.ConvertSlice(value.Proofs, func(p proof) ledger.Proof {
-			return ledger.Proof{
-				Types: p.Types, ScopeHash: p.ScopeHash, Since: p.Since, IsFinished: p.IsFinished, IsEmptyType: p.IsEmptyType,
-				End: ledger.ProofEnd(p.End), Complete: ledger.ProofEnd(p.Complete), Members: ledger.ProofEnd(p.Members),
-				Confirmed: ledger.ProofEnd(p.Membership.Confirmed), LastPartial: ledger.ProofEnd(p.Membership.LastPartial),
-				IsActiveOnly: p.IsActiveOnly, Until: p.Until, UntilExportedAt: p.UntilExportedAt,
-			}
-		}),
+func decodePeriods(stored map[string][]ledger.CoveredPeriod, evidence ledger.Evidence, covered map[string][]ledger.Period) listcoverage.Periods {
+	if len(evidence.Proofs) > 0 {
+		return convertEvidence(evidence, covered)
 	}
-}
-
-func decodeEvidence(stored ledger.Evidence) evidence {
-	return evidence{
-		IsRecorded: stored.IsRecorded, Arrival: provenance.Arrival(stored.Arrival), LegacyArrival: provenance.Arrival(stored.LegacyArrival),
-		Proofs: ledger.ConvertSlice(stored.Proofs, func(p ledger.Proof) proof {
-			return proof{
-				Types: p.Types, ScopeHash: p.ScopeHash, Since: p.Since, IsFinished: p.IsFinished, IsEmptyType: p.IsEmptyType,
-				End: proofEnd(p.End), Complete: proofEnd(p.Complete), Members: proofEnd(p.Members),
-				Membership:   membership{Confirmed: proofEnd(p.Confirmed), LastPartial: proofEnd(p.LastPartial)},
-				IsActiveOnly: p.IsActiveOnly, Until: p.Until, UntilExportedAt: p.UntilExportedAt,
-			}
-		}),
-	}
+	return ledger.DecodePeriods(stored)
 }
 
 func encodeRun(value run) ledger.Run {
@@ -224,7 +210,7 @@ func encodeRun(value run) ledger.Run {
 		UndoneAfter:      value.UndoneAfter,
 		FirstUndoneAfter: value.FirstUndoneAfter,
 		Coverage:         encodeCoverage(value.Coverage),
-		Evidence:         encodeEvidence(value.Evidence),
+		Periods:          ledger.EncodePeriods(value.Periods),
 	}
 }
 
@@ -245,7 +231,7 @@ func decodeRun(stored ledger.Run) run {
 		UndoneAfter:      stored.UndoneAfter,
 		FirstUndoneAfter: stored.FirstUndoneAfter,
 		Coverage:         decodeCoverage(stored.Coverage),
-		Evidence:         decodeEvidence(stored.Evidence),
+		Periods:          decodePeriods(stored.Periods, stored.Evidence, stored.Coverage),
 	}
 }
 

@@ -1,38 +1,37 @@
 package fhirimport
 
 import (
-	"fmt"
 	"testing"
 
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 )
 
 // s4client-2
-func TestOmittedDuplicateHasAConflictOnlyFromItsReturnUntilACompleteExport(t *testing.T) {
+func TestChartOfAnOmittedDuplicateIsIncompleteUntilACompleteExportHasIt(t *testing.T) {
 	t.Parallel()
 	c := newMemoryCluster(t)
-	importDay := func(day int, request string, lines []string, expected ...merge.Reason) {
-		c.checkConflicts(c.addPatientMap(c.newRequestImport(day, request, lines...), "8,0,", "7,0,8"), expected...)
-		c.checkMark(formatKey(0), len(expected) > 0)
+	importDay := func(day int, request string, lines []string, isIncomplete bool) {
+		c.checkConflicts(c.addPatientMap(c.newRequestImport(day, request, lines...), "8,0,", "7,0,8"))
+		c.checkMark(formatKey(0), isIncomplete)
 	}
 	original, duplicate := []string{formatPatient(8, "A", 1940)}, []string{formatPatient(7, "A", 1940)}
-	importDay(1, groupRequest, append(original, duplicate...))
-	importDay(2, addSince(groupRequest, 1), duplicate)
-	for day := 3; day < 20; day++ { // More than a binding has gaps of one type, and than a source has runs.
-		importDay(day, groupRequest, original)
+	importDay(1, groupRequest, append(original, duplicate...), false)
+	importDay(2, addSince(groupRequest, 1), duplicate, false)
+	for day := 3; day < 20; day++ { // More than a source has runs.
+		importDay(day, groupRequest, original, true)
 	}
 	_, err := c.undoRun("north-19")
 	requireNoError(t, err)
-	importDay(20, addSince(groupRequest, 18), duplicate, merge.ReasonOutOfDate)
-	importDay(21, groupRequest, append(original, duplicate...))
-	importDay(22, addSince(groupRequest, 21), duplicate)
+	importDay(20, addSince(groupRequest, 18), duplicate, true)
+	importDay(21, groupRequest, append(original, duplicate...), false)
+	importDay(22, addSince(groupRequest, 21), duplicate, false)
 }
 
 // s4client-2
 func TestRedactedDuplicateLeavesNoEmptyAnswer(t *testing.T) {
 	t.Parallel()
 	for _, isResolved := range []bool{false, true} {
-		m := &answerModel{testCluster: newMemoryCluster(t)}
+		m := newMemoryCluster(t)
 		newImport := func(day int, request string, lines ...string) testImport {
 			return m.addPatientMap(m.newRequestImport(day, request, lines...), "8,0,", "7,0,8")
 		}
@@ -45,7 +44,7 @@ func TestRedactedDuplicateLeavesNoEmptyAnswer(t *testing.T) {
 			if day == 1 && isResolved {
 				m.resolveAll(merge.TakeSource)
 			}
-			if m.requireImport(next); m.readsAsEmpty(0) {
+			if m.requireImport(next); m.readsAsEmpty() {
 				t.Errorf("chart 0 reads as having no allergies on day %d, expected an error", day+2)
 			}
 		}
@@ -57,8 +56,9 @@ func TestRedactedDuplicateLeavesNoEmptyAnswer(t *testing.T) {
 }
 
 // The source still has the allergy of the duplicate, which has left the Group.
-func TestKnownBugChartOfAnOmittedDuplicateReadsAsEmpty(t *testing.T) {
-	expectServedList(t, "s4client-2", func(c *testCluster) {
+func TestChartOfAnOmittedDuplicateIsNotServed(t *testing.T) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		original := formatPatient(8, "A", 1940)
 		for index, lines := range [][]string{{original, formatPatient(7, "A", 1940), formatAllergy("a", 7, "penicillin")}, {original}} {
 			c.requireImport(c.addPatientMap(c.newRequestImport(index+1, groupRequest, lines...), "8,0,", "7,0,8"))
@@ -69,17 +69,13 @@ func TestKnownBugChartOfAnOmittedDuplicateReadsAsEmpty(t *testing.T) {
 // s4client-1
 func TestFilesWithoutAManifestHaveTheScopeOfTheEarlierExports(t *testing.T) {
 	t.Parallel()
-	for request, expected := range map[string][]merge.Reason{serverRequest: nil, groupRequest: {merge.ReasonOutOfDate}} {
+	for request, isIncomplete := range map[string]bool{serverRequest: false, groupRequest: true} {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newRequestImport(1, request, formatPatient(1, "B", 1950)))
-		importIncrement := func(id int, expected ...merge.Reason) {
-			next := c.newImport("north", formatPatient(id, "B", 1950), formatAllergy(fmt.Sprint(id), id, "soy")).refuseGaps()
-			next.Since, next.ExportedAt = getDay(2-id), getDay(3-id)
-			c.checkConflicts(next, expected...)
-		}
-		importIncrement(1)
-		importIncrement(0, expected...)
-		c.checkMark(formatKey(0), expected != nil)
+		next := c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "soy")).omitRequest()
+		next.Since, next.ExportedAt = getDay(1), getDay(2)
+		c.checkConflicts(next)
+		c.checkMark(formatKey(0), isIncomplete)
 	}
 }
 
@@ -93,16 +89,16 @@ func TestPatientWhoseResourcesWereNeverOmittedHasNoGap(t *testing.T) {
 }
 
 // s4client-6
-func TestGapOfAReturnEndsWithTheLastRunThatHasThePatient(t *testing.T) {
+func TestUndoOfAReturnLeavesTheListIncomplete(t *testing.T) {
 	t.Parallel()
 	c := newMemoryCluster(t)
 	c.omitPatientOfA()
 	for day := 3; day <= 4; day++ {
-		c.checkConflicts(c.newRequestImport(day, addSince(serverRequest, day-1), formatPatient(0, "A", 1940)), merge.ReasonOutOfDate)
+		c.checkConflicts(c.newRequestImport(day, addSince(serverRequest, day-1), formatPatient(0, "A", 1940)))
 	}
-	for index, runID := range []string{"north-3", "north-4"} {
+	for _, runID := range []string{"north-3", "north-4"} {
 		_, err := c.undoRun(runID)
 		requireNoError(t, err)
-		c.checkMark(formatKey(0), index == 0)
+		c.checkMark(formatKey(0), true)
 	}
 }

@@ -1,27 +1,15 @@
 package fhirimport
 
 import (
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
-
-	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 )
 
 // newGroupImport returns north's export of a Group on day. Unless isComplete, it has the changes since the day before.
 func (c *testCluster) newGroupImport(day int, isComplete bool, lines ...string) testImport {
-	path := filepath.Join(filepath.Dir(c.writeLines(lines...)[0]), "manifest.json")
-	manifest := strings.NewReplacer("$export", "Group/1/$export", `"type":"AllergyIntolerance",`, "").
-		Replace(formatManifest(getDay(day), "_type=Patient,AllergyIntolerance", len(lines)))
-	requireNoError(c.t, os.WriteFile(path, []byte(manifest), 0o600))
-	next := c.newImport("north").refuseGaps()
-	next.input.IsComplete = isComplete
-	if !isComplete {
-		next.Since = getDay(day - 1)
+	if isComplete {
+		return c.newRequestImport(day, groupRequest, lines...)
 	}
-	requireNoError(c.t, ApplyManifest(path, &next.input, &next.ImportOptions))
-	return next
+	return c.newRequestImport(day, addSince(groupRequest, day-1), lines...)
 }
 
 // s1client-7
@@ -40,7 +28,7 @@ func TestPatientWhoJoinsAGroupHasAGapUntilACompleteExport(t *testing.T) {
 			if len(c.ListCodes(formatListKey(1, patientType))) > 0 {
 				c.checkMark(formatKey(1), true)
 			}
-			c.checkConflicts(joining, merge.ReasonOutOfDate)
+			c.checkConflicts(joining)
 			c.checkMark(formatKey(0), false)
 			c.checkMark(formatKey(1), true)
 			c.checkConflicts(c.newGroupImport(4, true, member, newMember, allergy))
@@ -63,7 +51,7 @@ func TestPatientWhoReturnsToAGroupWithoutPatientsHasAGap(t *testing.T) {
 	egg, soy := formatAllergy("c", 0, "egg"), formatAllergy("d", 1, "soy")
 	c.checkConflicts(newImport(1, true, latex, penicillin))
 	c.checkConflicts(newImport(2, true, latex))
-	c.checkConflicts(newImport(3, false, egg, soy), merge.ReasonOutOfDate)
+	c.checkConflicts(newImport(3, false, egg, soy))
 	c.checkMark(formatKey(0), false)
 	c.checkMark(formatKey(1), true)
 	c.checkConflicts(newImport(4, true, latex, penicillin, egg, soy))
@@ -81,7 +69,7 @@ func TestMemberHistoryClosesNoGapOfAnEarlierPeriod(t *testing.T) {
 		c.requireImport(c.newRequestImport(4, addSince(request+patientType, 1), formatPatient(0, "A", 1940)))
 		next := c.newRequestImport(5, addSince(request+allergyType, sinceDay), formatAllergy("b", 0, "latex")).stateMemberHistory()
 		for range 2 {
-			c.checkConflicts(next, merge.ReasonOutOfDate)
+			c.checkConflicts(next)
 			c.checkMark(formatKey(0), true)
 		}
 	}
@@ -99,7 +87,7 @@ func TestDeletedPatientReturnsAfterARepeatedExportAndAReference(t *testing.T) {
 		c.checkConflicts(c.addPatientDeletion(c.newRequestImport(3, addSince(appointmentRequest, 2), other)))
 		c.checkConflicts(earlier)
 		c.checkConflicts(c.newRequestImport(4, addSince(appointmentRequest, 3), formatAppointment("booked", "Patient/0", "Patient/1")))
-		c.checkConflicts(c.newRequestImport(5, addSince(appointmentRequest, 4), returning), merge.ReasonOutOfDate)
+		c.checkConflicts(c.newRequestImport(5, addSince(appointmentRequest, 4), returning))
 		c.checkMark(formatKey(0), true)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/order"
 	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
 )
@@ -33,7 +34,7 @@ type sourceState struct {
 	Runs          []run                   // those whose undo logs are kept; oldest first
 	LastComplete  map[string]order.Export // by type, among the earlier runs
 	Coverage      coverage                // of the earlier runs
-	Evidence      evidence                // of the earlier runs
+	Periods       listcoverage.Periods    // of the earlier runs; unlike Coverage, they have no accepted gap
 	Problems      []sourceProblem
 	LegacyScan    legacyScan
 	// PartialBackupTimes identifies the backups of which only a selection was restored, in Unix microseconds.
@@ -47,6 +48,8 @@ type sourceState struct {
 	// FirstVersionedRun is the number of the first run since the last one of release 0.6.0 or earlier, or 0 before it.
 	// Those releases removed the version from a reference to a Medication.
 	FirstVersionedRun int64
+	// HasCoverage means that a command of release 0.8.0 or later has finished, so that every binding has a log.
+	HasCoverage bool
 }
 
 type pastExport struct {
@@ -62,7 +65,7 @@ type run struct {
 	Export                   order.Export
 	CompleteTypes            []string // sorted
 	Coverage                 coverage
-	Evidence                 evidence
+	Periods                  listcoverage.Periods
 	ResolutionHash           uint64 // of the resolutions, if the run has no export
 	BaseURL, PreviousBaseURL string // of the export and of the registeredSource before it; may be empty
 	// DependsOnOrder means that the run may have ignored or deferred a change because of an earlier run's export.
@@ -173,7 +176,6 @@ func (s *sourceState) addRun(next run, files fhir.Export, minNumber int64) int64
 		return last.Number
 	}
 	next.Number, next.DependsOnOrder = max(s.LastRunNumber+1, minNumber), true
-	next.Evidence.IsRecorded = true
 	s.Runs, s.LastRunNumber = append(s.Runs, next), next.Number
 	s.LastSequence = max(s.LastSequence, next.Export.Sequence)
 	isKnown := slices.ContainsFunc(s.PastExports, func(past pastExport) bool { return past.Export == next.Export })
@@ -183,7 +185,7 @@ func (s *sourceState) addRun(next run, files fhir.Export, minNumber int64) int64
 	}
 	// The steps of a run can lead back to the state of an earlier run that was undone later, so they expire with it.
 	for lastExpired := next.Number - maxRunCount; s.Runs[0].Number <= lastExpired; s.Runs = s.Runs[1:] {
-		s.Evidence = mergeEvidence(s.listEvidenceOfRuns(s.Runs[:1]))
+		s.Periods = s.getPeriods(s.Runs[:1])
 		s.Coverage = s.getCoverage(s.Runs[:1])
 		s.LastComplete, lastExpired = s.getLastComplete(s.Runs[:1]), max(lastExpired, s.Runs[0].UndoneAfter)
 	}

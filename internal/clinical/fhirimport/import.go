@@ -32,9 +32,11 @@ type ImportResult struct {
 	RunID string `json:"run,omitempty"` // empty if an import wrote nothing
 	plan.Comparison
 	bulk.Counts
-	Entries       EntryCounts  `json:"entries"`
-	ConflictCount int64        `json:"conflicts"`             // all that the source has open
-	EarlierUndo   *EarlierUndo `json:"earlierUndo,omitempty"` // set only by Undo
+	Entries       EntryCounts `json:"entries"`
+	ConflictCount int64       `json:"conflicts"` // all that the source has open
+	// UncoveredCount counts the source's lists that may lack some of its resources, and whose reads therefore fail.
+	UncoveredCount int64        `json:"uncoveredLists"`
+	EarlierUndo    *EarlierUndo `json:"earlierUndo,omitempty"` // set only by Undo
 }
 
 // importRun is one call of Import, Unbind or Undo.
@@ -63,6 +65,7 @@ type importRun struct {
 	erasures          bulk.Erasures // as beginCommand has read them
 	bindings          *bindingStage
 	listTypes         *listTypeIndex
+	listCoverage      *coverageStage
 	formerPatients    []chartPatient  // the results of listFormerPatients for the source's ledgers
 	unboundIDs        []string        // the source's IDs of the patients whose bindings the command ends
 	takenKeys         map[string]bool // has the key of every resolution, and is true for those of TakeSource
@@ -106,6 +109,9 @@ func (c *Cluster) Import(ctx context.Context, source *plan.Plan, options ImportO
 }
 
 func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
+	if err := r.applyLoggedRequest(); err != nil {
+		return r.result, err
+	}
 	next, err := r.beginImport(ctx)
 	if err != nil {
 		return r.result, err
@@ -114,9 +120,8 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 		Export:        next.Export,
 		Sequences:     r.state.listSequences(r.plan.Export, next.Export),
 		CompleteTypes: next.CompleteTypes,
-		HistoryTypes:  r.listHistoryTypes(),
-		Since:         r.options.Since.UnixMicro(),
 	})
+	r.listCoverage = r.newCoverageStage(next)
 	defer r.bindings.close()
 	defer r.listTypes.close()
 	if err := r.planImport(ctx, &next); err != nil {
@@ -129,7 +134,7 @@ func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
 	}
 	refusal := errors.Join(
 		r.checkBaseURL(), r.checkSelection(), r.checkFilter(), r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals(),
-		checkEditedLists(editedKeys))
+		r.listCoverage.checkRoster(), checkEditedLists(editedKeys))
 	if refusal != nil {
 		refusal = RefusalError{refusal}
 	}
@@ -162,7 +167,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 		}
 	}
 	return r.finishCommand(ctx, func(state *sourceState) {
-		state.HasCheckedBindings = true
+		state.HasCheckedBindings, state.HasCoverage = true, true
 		run := state.findRun(r.source.RunNumber)
 		run.DependsOnOrder = run.ResolvesOrder || r.hasUnordered || r.result.OutdatedCount > 0
 		state.removeProblems(isRestoredLists) // planImport has added every list
@@ -177,7 +182,6 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 			}
 			return isFinished || r.keepsStored(problem) && state.mayDismissProblem(problem, current)
 		})
-		state.finishProofs(run.Number)
 	})
 }
 
@@ -227,9 +231,9 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 	r.source.ListWithheldVersions = r.listWithheldVersions
 	r.source.UnfinishedRun = r.findLastUnfinishedImport(*next)
 	r.source.ConfirmsLedger = r.keepsStored(sourceProblem{Kind: problemRestoredLedger})
+	r.source.AwaitsRepeatedImports = r.awaitsRepeatedImports()
 	r.hasRestoredLists = slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
 	err = r.bindings.planBindings(ctx, func(key string, ledger merge.Ledger) error {
-		r.bindings.addRemovedMembers(key, ledger)
 		r.formerPatients = append(r.formerPatients, listFormerPatients(key, ledger)...)
 		for name, row := range ledger.Rows {
 			isOfLostRun := r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
@@ -276,6 +280,7 @@ func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
 	r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
 		Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),
 		OwnsLegacyLists: r.source.OwnsLegacyLists, TakenKeys: takenKeys, Blocked: r.bindings.blocked,
+		MayOmit: r.listCoverage.mayOmit,
 	})
 	return err
 }
@@ -293,9 +298,7 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 		state.FirstVersionedRun = cmp.Or(state.FirstVersionedRun, r.source.RunNumber)
 		r.source.FirstVersionedRun = state.FirstVersionedRun
 		state.HasCheckedBindings = false
-		state.addEvidence(r.source.RunNumber, r.getExportEvidence(next.Export, r.source.RunNumber, state.listEvidence()))
-		r.source.Arrival = state.getArrival(r.source.RunNumber)
-		r.source.SelectsGroup = r.source.Arrival.ScopeHash != serverScope && r.source.Arrival.ScopeHash != irregularScope
+		state.findRun(r.source.RunNumber).Periods = r.listCoverage.export.periods
 		state.addCoverage(r.source.RunNumber, covered)
 		state.addProblem(sourceProblem{
 			Kind: problemInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,

@@ -265,7 +265,7 @@ func TestNoInterfaceServesAnIncompleteListAsAnOrdinaryOne(t *testing.T) {
 		t.Errorf("Update: error = %v, expected ErrIncomplete", err)
 	}
 	r := c.NewCommandRunner()
-	r.CheckCommand("get "+key, 6, "lacks resources")
+	r.CheckCommand("get "+key, 6, "may lack resources")
 	r.CheckCommand("get --allow-incomplete "+key, 0, "sulfa")
 
 	token, err := c.Processes.ReadGatewayToken()

@@ -72,9 +72,11 @@ func (m *recoveryModel) checkCharts() {
 		if slices.ContainsFunc(codes, func(code string) bool { return m.isErased[code[:1]] }) {
 			m.violation = fmt.Sprintf("chart %d has %q, expected no erased person", chartID, codes)
 		}
-		isNamed := chart.HasListType(envelope.FindListTypes(patient.Provenance), allergyType) || slices.Contains(m.erasedCharts, chartID)
+		isErased := slices.Contains(m.erasedCharts, chartID) && !list.Exists() // The gateway reads the list of erasures.
+		isNamed := chart.HasListType(envelope.FindListTypes(patient.Provenance), allergyType)
 		switch {
-		case m.isSpoiled[chartID] || list.IsIncomplete() || (!list.Exists() && isNamed):
+		case m.isSpoiled[chartID] || list.IsIncomplete() || isErased || (!list.Exists() && isNamed):
+		case len(codes) == len(persons) && !m.isServed(chartID):
 		case len(codes) == len(persons) && slices.ContainsFunc(persons, func(person string) bool { return person != "D" }):
 			m.reportChart(chartID, fmt.Sprintf("%q without allergies, expected one, or no answer", persons))
 		case !patient.IsIncomplete() && slices.ContainsFunc(codes, func(code string) bool { return code[0] != codes[0][0] }):

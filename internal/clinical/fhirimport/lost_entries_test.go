@@ -63,27 +63,6 @@ func TestListOfAWithheldPatientStaysMarkedAfterItsPatientIsKept(t *testing.T) {
 	c.checkMark(formatKey(0), false)
 }
 
-// s3client-12
-func TestGroupExportWithoutPatientsProvesNoRemoval(t *testing.T) {
-	t.Parallel()
-	c := newMemoryCluster(t)
-	const request = "Group/1/$export?_type="
-	checkStated := func(expected bool) {
-		t.Helper()
-		if actual := c.readAllergyEvidence(0).IsStated; actual != expected {
-			t.Errorf("IsStated = %t, expected %t", actual, expected)
-		}
-	}
-	patient, other := formatPatient(0, "A", 1940), formatAllergy("b", 1, "soy")
-	c.checkConflicts(c.newRequestImport(1, request+"Patient,AllergyIntolerance", patient, formatAllergy("a", 0, "latex"), other))
-	c.checkConflicts(c.newRequestImport(2, request+"AllergyIntolerance&_since=2026-01-01T00:00:00Z", other))
-	checkStated(true)
-	c.checkConflicts(c.newRequestImport(3, request+"AllergyIntolerance", other))
-	checkStated(false)
-	c.checkConflicts(c.newRequestImport(4, request+"Patient", patient))
-	checkStated(true)
-}
-
 // s3client-21
 func TestPatientWhoReturnsAfterAnOmissionHasAGap(t *testing.T) {
 	t.Parallel()
@@ -92,7 +71,7 @@ func TestPatientWhoReturnsAfterAnOmissionHasAGap(t *testing.T) {
 	patient, other, allergy := formatPatient(0, "A", 1940), formatPatient(1, "B", 1950), formatAllergy("a", 0, "latex")
 	c.checkConflicts(c.newRequestImport(1, request, patient, other, allergy))
 	c.checkConflicts(c.newRequestImport(2, request, other))
-	c.checkConflicts(c.newRequestImport(3, request+"&_since=2026-01-02T00:00:00Z", patient, formatPatient(2, "C", 1960)), merge.ReasonOutOfDate)
+	c.checkConflicts(c.newRequestImport(3, request+"&_since=2026-01-02T00:00:00Z", patient, formatPatient(2, "C", 1960)))
 	c.checkMark(formatKey(0), true)
 	c.checkMark(formatKey(2), false)
 	c.checkConflicts(c.newRequestImport(4, request, patient, other, allergy))

@@ -20,6 +20,7 @@ func addLastUpdated(resource string, day int) string {
 
 // testImport has the arguments of one import.
 type testImport struct {
+	omitsRequest bool
 	ImportOptions
 	input plan.Options
 }
@@ -93,6 +94,7 @@ func (i testImport) resolveConflicts(resolution merge.Resolution, conflicts ...m
 
 // runImport returns the conflicts sorted by key and resource.
 func (c *testCluster) runImport(ctx context.Context, next testImport) (result ImportResult, conflicts []merge.Conflict, err error) {
+	next = next.addDefaultRequest()
 	source, err := plan.Load(ctx, next.input)
 	if err != nil {
 		return result, nil, err
@@ -145,4 +147,23 @@ func getCause(conflict merge.Conflict) merge.Reason {
 		causes[merge.Conflict{Reason: problem.Reason, Detail: problem.Detail}] = merge.Reason(kind)
 	}
 	return cmp.Or(causes[merge.Conflict{Reason: conflict.Reason, Detail: conflict.Detail}], conflict.Reason)
+}
+
+// addDefaultRequest makes files without a request an export of a whole server. With AllowsGap and without a period,
+// they are its changes since the beginning. So the tests of other rules have lists with coverage.
+func (i testImport) addDefaultRequest() testImport {
+	if i.Request != nil || i.omitsRequest {
+		return i
+	}
+	i = i.addServerRequest()
+	if i.AllowsGap && i.Since.IsZero() && !i.input.IsComplete && len(i.input.Paths)+len(i.input.DeletedPaths) > 0 {
+		i.Since = time.Unix(0, 0)
+	}
+	return i
+}
+
+// omitRequest leaves the files as they are, with only the request of the source's earlier exports.
+func (i testImport) omitRequest() testImport {
+	i.omitsRequest = true
+	return i
 }

@@ -66,6 +66,10 @@ func TestEveryStatedLinkMarksBothChartsUntilItIsResolved(t *testing.T) {
 					return
 				}
 				c.keepConflicts(patientMerged)
+				if sequelName == "removal" { // The lists of an omitted patient stay unknown until it is unbound.
+					_, err := c.Unbind(t.Context(), "north", map[bool][]string{false: {"1"}, true: {"1", "7"}}[statementName == "same_as"], "", ImportOptions{})
+					requireNoError(t, err)
+				}
 				c.checkSplitMarks(false)
 			})
 		}

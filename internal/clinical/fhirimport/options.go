@@ -31,6 +31,14 @@ type ImportOptions struct {
 	OnEntryChange func(merge.EntryChange) error
 }
 
+// getNamedPatients returns nil unless the export has only the patients that its request names.
+func (o ImportOptions) getNamedPatients() map[fhir.SourcePatient]bool {
+	if o.Request == nil {
+		return nil
+	}
+	return o.Request.Patients
+}
+
 // RefusalError means that an export is valid, but does not fit the source's earlier imports. No list was written.
 type RefusalError struct{ error }
 

@@ -11,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/clinical/bulk"
 	"pickett.example/maskstore/internal/clinical/chart"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 	"pickett.example/maskstore/internal/clinical/fhirimport/order"
 	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
@@ -40,9 +41,12 @@ const (
 	passChanges                            // merges every list of the plan, and reports the conflicts
 	passLegacy                             // adds the rows of the entries that release 0.1.0 has imported
 	passLinks                              // merges the linked Patient lists in memory, and marks their charts; it precedes passRemovedPatients
+	passCoverage                           // stores the verdicts that an undo knows only after it has reverted the bindings
 )
 
 func (p mergePass) isDeparture() bool { return p == passDepartingPatients || p == passDepartures }
+
+func (p mergePass) followsChanges() bool { return p == passLegacy || p == passCoverage }
 
 // mergeDepartures removes the entries of the patients that leave a chart.
 func (r *importRun) mergeDepartures(ctx context.Context) error {
@@ -75,7 +79,7 @@ func (r *importRun) mergeChanges(ctx context.Context) error {
 func (r *importRun) isInPass(list plan.List) bool {
 	isPatientList := chart.IsPatientKey(list.Key)
 	switch {
-	case r.erasures.HasChartKey(list.Key):
+	case r.erasures.HasChartKey(list.Key), !list.NeedsMerge():
 		return false
 	case r.pass.isDeparture():
 		isVacated := !r.source.IsUndo || r.bindings.vacatedCharts[chart.ParsePatientID(list.Key)]
@@ -172,6 +176,7 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 	}
 	err := visitLists(ctx, func(list plan.List) error {
 		if !r.isInPass(list) {
+			r.countCoverage(list.Key, list.GetVerdict())
 			return nil
 		}
 		shard := plan.GetShard(list.Key)
@@ -205,7 +210,17 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 	return cmp.Or(group.Wait(), err)
 }
 
+// countCoverage adds the list with key, which has verdict after the command, to the result.
+func (r *importRun) countCoverage(key string, verdict listcoverage.Verdict) {
+	if (r.pass == passChanges || r.pass == passCoverage) && verdict.IsShort() && !r.erasures.HasChartKey(key) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.result.UncoveredCount++
+	}
+}
+
 func (r *importRun) reportResult(list *listUpdate) error {
+	r.countCoverage(list.Key, list.result.Ledger.Coverage)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.collectListTypes(list); err != nil {
@@ -224,14 +239,14 @@ func (r *importRun) reportResult(list *listUpdate) error {
 		return r.reportEntryChanges(merged.EntryChanges)
 	}
 	for _, conflict := range merged.Ledger.Conflicts {
-		if r.pass == passLegacy && slices.Contains(list.oldConflicts, conflict) {
+		if r.pass.followsChanges() && slices.Contains(list.oldConflicts, conflict) {
 			continue // passChanges has reported it
 		}
 		if err := r.reportConflict(conflict); err != nil {
 			return err
 		}
 	}
-	if bulk.IsStateKey(list.Key) || r.pass == passLegacy {
+	if bulk.IsStateKey(list.Key) || r.pass.followsChanges() || !list.HasItems {
 		return nil
 	}
 	outcome := bulk.OutcomeIdentical

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // newChartWithEditedPatient returns a cluster in which a client has edited the Patient that north-1 has imported.
@@ -74,7 +75,11 @@ func TestMarkOfARemovedPatientsListEnds(t *testing.T) {
 			c.checkMark(formatKey(0), true)
 			c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[0]))
 		}
-		c.checkMark(formatKey(0), false)
+		if c.checkMark(formatKey(0), ending != "return"); ending != "return" { // The source may still have the allergy.
+			_, err := c.unbindPatientOfNorth("0")
+			requireNoError(t, err)
+			c.checkMark(formatKey(0), false)
+		}
 	}
 }
 
@@ -105,6 +110,8 @@ func TestRepeatedRemovalOfAnEditedPatientEndsTheMark(t *testing.T) {
 		removal := c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1])
 		isKilled = c.killAfterWrites(removal, writeCount)
 		c.checkConflicts(removal)
-		c.checkMark(formatKey(0), false)
+		if provenance.Decode(c.Memory.Records[formatKey(0)].Plaintext).IsIncomplete("north") {
+			t.Fatalf("the list has the conflict's mark after a kill at write %d, expected only unknown coverage", writeCount)
+		}
 	}
 }

@@ -26,7 +26,8 @@ var (
 
 // registry lists the sources in the order of their first imports.
 type registry struct {
-	Sources []registeredSource
+	Sources               []registeredSource
+	admitsEarlierReleases bool // the record has an earlier format, which the next write replaces
 }
 
 type registeredSource struct {
@@ -81,7 +82,7 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 		r.definesPatientIDs = source.DefinesPatientIDs
 		source.BaseURL, source.DefinesPatientIDs = cmp.Or(baseURL, source.BaseURL), source.DefinesPatientIDs && !r.options.HasPatientMap
 		r.source.Name, r.source.OwnsLegacyLists, r.source.Resolutions = name, source.OwnsLegacyLists, r.options.Resolutions
-		if refusal != nil || isCheck || !isNew && source == state.Sources[index] {
+		if refusal != nil || isCheck || !isNew && source == state.Sources[index] && !state.admitsEarlierReleases {
 			return bulk.ErrUnchanged
 		}
 		state.Sources[index] = source
@@ -148,6 +149,9 @@ func (r *importRun) revertBaseURL(ctx context.Context) error {
 				state.Sources[index].BaseURL = baseURL
 				return nil
 			}
+		}
+		if state.admitsEarlierReleases {
+			return nil
 		}
 		return bulk.ErrUnchanged
 	})

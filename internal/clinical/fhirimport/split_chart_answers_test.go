@@ -10,7 +10,7 @@ import (
 // checkNoEmptyAnswer requires that the allergies of patient 0 do not read as empty.
 func (c *testCluster) checkNoEmptyAnswer() {
 	c.t.Helper()
-	if (&answerModel{testCluster: c}).readsAsEmpty(0) {
+	if c.readsAsEmpty() {
 		c.t.Error("the list reads as empty, expected an error")
 	}
 }

@@ -75,8 +75,8 @@ func (c *Cluster) Undo(
 	if err != nil {
 		return r.result, err
 	}
-	r.source.Arrival = r.state.getArrival(0)
-	r.source.ReturnArrival = r.state.getReturnArrival(min(number, r.state.findFirstRevertedRun()))
+	r.source.AwaitsRepeatedImports = r.awaitsRepeatedImports()
+	r.listCoverage = r.newCoverageStage(run{})
 	r.bindings = r.newBindingStage(identity.Coverage{})
 	defer r.bindings.close()
 	defer r.listTypes.close()
@@ -120,7 +120,7 @@ func (r *importRun) executeUndo(ctx context.Context) error {
 		vacateCharts,
 		r.mergeChanges,
 		r.bindings.storeDepartures,
-		r.bindings.revertBindings,
+		r.listCoverage.revertBindings,
 		r.bindings.updateGapMarks,
 		r.bindings.reportBindingConflicts,
 	} {
@@ -143,7 +143,8 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) (int, error) {
 		state, shardBytes, err := r.readShard(ctx, shard)
 		if err == nil {
-			err = cmp.Or(r.bindings.checkLostRuns(state.Bindings, firstNumber), r.bindings.queueReturns(state.Bindings))
+			err = cmp.Or(r.bindings.checkLostRuns(state.Bindings, firstNumber), r.bindings.queueReturns(state.Bindings),
+				r.listCoverage.planUndoneVerdicts(state.Bindings))
 		}
 		if err != nil {
 			return 0, err
@@ -193,8 +194,8 @@ func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool)
 				}
 			}
 		}
-		if !needsVisit {
-			return nil
+		if err := r.plan.AddStoredVerdict(key, ledger); err != nil || !needsVisit {
+			return err
 		}
 		return r.plan.AddVisit(key)
 	})

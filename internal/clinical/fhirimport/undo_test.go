@@ -237,7 +237,7 @@ func TestUndoCommand(t *testing.T) {
 	r := c.NewCommandRunner().UseConfig(c.Processes.ClientConfigPath())
 	r.WriteFile("complete", formatAllergy("a", 0, "penicillin"), formatAllergy("b", 1, "latex"))
 	r.WriteFile("incremental", formatAllergy("c", 0, "peanut"))
-	r.CheckCommand("import --source north --complete --exported-at 2026-01-01T00:00:00Z complete", 0, "run north-1")
+	r.CheckCommand("import --source north --request $export --complete --exported-at 2026-01-01T00:00:00Z complete", 0, "run north-1")
 	const mistake = "import --source north --complete --exported-at 2026-01-02T00:00:00Z incremental "
 	r.CheckCommand(mistake, 1, "--max-removals 2")
 	r.CheckCommand(mistake+"--dry-run", 1, "would remove Patient/1/AllergyIntolerance AllergyIntolerance/b")

@@ -17,6 +17,12 @@ import (
 
 // Release 0.6.0 has recorded no departure. This file finds those in the ledgers, which keep the row of a Patient that has left.
 
+// chartPatient is one of the source's patients in one chart.
+type chartPatient struct {
+	patient fhir.SourcePatient
+	chartID string
+}
+
 // listFormerPatients returns the patients whose Patient a move, an unbinding or an undo has removed from the list with key.
 func listFormerPatients(key string, ledger merge.Ledger) (patients []chartPatient) {
 	if !chart.IsPatientKey(key) {

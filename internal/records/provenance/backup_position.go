@@ -59,7 +59,7 @@ const (
 // listEncodedMarks returns all kinds of marks and, if it applies and fits, p.BackupPosition.
 func (p Provenance) listEncodedMarks() []mark {
 	position := p.BackupPosition
-	marks := slices.Concat(p.marks, p.incompleteMarks, p.listTypeMarks(), p.listNotationEditMarks())
+	marks := slices.Concat(p.marks, p.incompleteMarks, p.coverageMarks, p.listTypeMarks(), p.listNotationEditMarks())
 	if p.BackupTime == 0 || position.epoch == 0 || len(marks)+positionMarkCount > MaxMarkCount {
 		return marks
 	}

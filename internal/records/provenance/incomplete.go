@@ -78,12 +78,17 @@ func InheritMarks(earlier envelope.Plaintext, base Provenance) envelope.Plaintex
 	return next
 }
 
-// extractIncompleteMarks moves the decoded marks with incompleteSourceHash to p.incompleteMarks.
-func (p *Provenance) extractIncompleteMarks() {
+// extractLastingMarks moves the decoded marks that outlast a blind write to p.incompleteMarks and p.coverageMarks.
+func (p *Provenance) extractLastingMarks() {
 	p.marks = slices.DeleteFunc(p.marks, func(m mark) bool {
-		if m.SourceHash == incompleteSourceHash {
+		switch m.SourceHash {
+		case incompleteSourceHash:
 			p.incompleteMarks = append(p.incompleteMarks, m)
+		case coverageSourceHash:
+			p.coverageMarks = append(p.coverageMarks, m)
+		default:
+			return false
 		}
-		return m.SourceHash == incompleteSourceHash
+		return true
 	})
 }

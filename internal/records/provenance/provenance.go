@@ -13,7 +13,7 @@ import (
 )
 
 // Provenance is what import and restore keep in a record's envelope, where clients do not see it.
-// A client's conditional write preserves it, and a blind write erases all but its incomplete marks and ListTypes.
+// A client's conditional write preserves it, and a blind write erases all but its incomplete marks, coverage and ListTypes.
 // Times are Unix microseconds.
 type Provenance struct {
 	Origin
@@ -29,6 +29,7 @@ type Provenance struct {
 	sequence        uint64
 	marks           []mark // oldest first
 	incompleteMarks []mark
+	coverageMarks   []mark
 }
 
 // Origin describes one value. Any edit resets it; see resetOrigin.
@@ -83,10 +84,10 @@ func Decode(plaintext envelope.Plaintext) Provenance {
 	switch {
 	case envelope.IsErased(plaintext.Provenance):
 		encodedMarks = plaintext.Provenance[len(envelope.ErasedProvenance):]
-		return Provenance{
-			ListTypes:       envelope.FindListTypes(encodedMarks),
-			incompleteMarks: removeListTypeMarks(decodeMarks(encodedMarks)),
-		}
+		erased := Provenance{ListTypes: envelope.FindListTypes(encodedMarks), marks: decodeMarks(encodedMarks)}
+		erased.extractLastingMarks()
+		erased.marks = nil
+		return erased
 	case err == nil && header.Format == provenanceFormat && len(encodedMarks) >= sequenceBytes:
 		p.sequence, encodedMarks = binary.BigEndian.Uint64(encodedMarks), encodedMarks[sequenceBytes:]
 	case err != nil || header.Format != firstProvenanceFormat:
@@ -99,7 +100,7 @@ func Decode(plaintext envelope.Plaintext) Provenance {
 		p.resetOrigin()
 	}
 	p.extractPosition()
-	p.extractIncompleteMarks()
+	p.extractLastingMarks()
 	return p
 }
 
@@ -212,7 +213,12 @@ func (p *Provenance) SetMark(source string, writeID int64) {
 }
 
 func (p *Provenance) limitMarks() {
-	for len(p.marks) > 0 && len(p.marks)+len(p.incompleteMarks)+len(p.listTypeMarks())+len(p.listNotationEditMarks()) > MaxMarkCount {
+	otherCount := len(p.incompleteMarks) + len(p.listTypeMarks()) + len(p.listNotationEditMarks())
+	// One mark suffices to show coverage, and a subset without its marks counts as unknown.
+	for len(p.coverageMarks) > 1 && len(p.marks)+len(p.coverageMarks)+otherCount > MaxMarkCount {
+		p.coverageMarks = p.coverageMarks[1:]
+	}
+	for len(p.marks) > 0 && len(p.marks)+len(p.coverageMarks)+otherCount > MaxMarkCount {
 		p.marks, p.DefaultWriteID = p.marks[1:], 0 // the oldest source is left as after a blind write
 	}
 }

@@ -15,9 +15,10 @@ import (
 const (
 	First   = 1
 	Current = 4
-	// LastingMarks has the layout of Current. Release 0.6.0 refuses it, so a shard has it while that release would
-	// wrongly clear its marks or misread its gaps.
-	LastingMarks = 5
+	// Format 5 has the layout of Current, and only kept release 0.6.0 from some shards.
+	// Coverage has that layout too. Import's registry has it, which every command of import reads first,
+	// so that release 0.7.0 changes no list that has coverage.
+	Coverage = 6
 )
 
 // maxStateBytes limits the decompressed size of a value.
@@ -35,8 +36,8 @@ var (
 
 // DecodeValue passes the gob stream of value to decode, and returns the stream's size.
 func DecodeValue(value []byte, decode func(format byte, decoder *gob.Decoder) error) (encodedBytes int, err error) {
-	if len(value) == 0 || value[0] < First || value[0] > LastingMarks {
-		return 0, fmt.Errorf("the value does not begin with a format version from %d to %d", First, LastingMarks)
+	if len(value) == 0 || value[0] < First || value[0] > Coverage {
+		return 0, fmt.Errorf("the value does not begin with a format version from %d to %d", First, Coverage)
 	}
 	format, encoded := value[0], value[1:]
 	if format != First {
@@ -50,7 +51,7 @@ func DecodeValue(value []byte, decode func(format byte, decoder *gob.Decoder) er
 // EncodeValue returns a value in the current format.
 func EncodeValue(stored any) ([]byte, error) { return EncodeFormat(stored, Current) }
 
-// EncodeFormat returns a value in format, which is Current or LastingMarks.
+// EncodeFormat returns a value in format, which is Current or Coverage.
 func EncodeFormat(stored any, format byte) ([]byte, error) {
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(stored); err != nil {

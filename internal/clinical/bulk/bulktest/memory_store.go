@@ -157,7 +157,7 @@ func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []by
 	if !isBlind {
 		next.Version, next.Provenance = current.Version.NextSlot(), current.Provenance
 		s.LastSlots[key] = next.Version
-	} else if s.KeepsMarks && (current.IsIncomplete() || envelope.FindListTypes(current.Provenance) != envelope.ListTypes{}) {
+	} else if s.KeepsMarks && envelope.HasLastingMarks(current.Provenance) {
 		next.Provenance = envelope.EraseProvenance(current.Provenance)
 	}
 	next.Key, next.Writer, next.Value = key, "clinician", change(current.Value)

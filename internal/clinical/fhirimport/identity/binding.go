@@ -17,6 +17,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 )
 
 // Objection is the reason why a binding is blocked. Its values are stored.
@@ -81,6 +82,7 @@ type Binding struct {
 	Gaps     []Gap
 	// MarkedKeys are the lists that may be marked as incomplete because of Gaps. No undo reverts them.
 	MarkedKeys []string
+	Coverage   listcoverage.Log
 }
 
 // Claim is what one import says about one patient.
@@ -193,7 +195,7 @@ func (b *Binding) SetState(next State, runNumber int64) {
 // RevertRuns takes back what the undone runs have done to the binding, unless a remaining run depends on it.
 // rows are the patient's after the undo.
 func (b *Binding) RevertRuns(isUndone func(runNumber int64) bool, rows []LedgerRow) {
-	b.revertGaps(isUndone, rows)
+	b.revertGaps(isUndone)
 	for _, revision := range slices.Backward(b.History) {
 		isSkippedLater := func(gap Gap) bool { return gap.RunNumber > revision.RunNumber && gap.lacksResources() }
 		isStatedLater := func(row LedgerRow) bool { return row.RunNumber > revision.RunNumber && row.ChartID == b.ChartID }
@@ -251,7 +253,7 @@ func (b Binding) IsIdentical(other Binding) bool {
 	isSameRevision := func(a, b Revision) bool { return reflect.DeepEqual(a, b) }
 	isSameGap := func(a, b Gap) bool { return reflect.DeepEqual(a, b) }
 	hasSameLists := slices.EqualFunc(b.History, other.History, isSameRevision) &&
-		slices.EqualFunc(b.Gaps, other.Gaps, isSameGap)
+		slices.EqualFunc(b.Gaps, other.Gaps, isSameGap) && slices.Equal(b.Coverage, other.Coverage)
 	return b.SourceID == other.SourceID && hasSameLists && b.Equal(other.State)
 }
 
@@ -259,6 +261,9 @@ func (b Binding) IsIdentical(other Binding) bool {
 func (b Binding) FindLastRun() (number int64) {
 	for _, revision := range b.History {
 		number = max(number, revision.RunNumber)
+	}
+	for _, entry := range b.Coverage {
+		number = max(number, entry.RunNumber)
 	}
 	for _, gap := range b.Gaps {
 		number = slices.Max(append([]int64{number, gap.RunNumber}, gap.ClosingRuns...))

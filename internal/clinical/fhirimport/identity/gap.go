@@ -14,14 +14,15 @@ type GapCause uint8
 
 // The values of GapCause.
 const (
-	Skipped         GapCause = iota // the chart was blocked during the import of the export
-	Removed                         // the export's entries have left a chart whose binding has ended
-	Unrepeatable                    // the gap is for several exports, or for an export that predates the person
-	Joined                          // the patient has joined a Group or has returned, in an export without its history
-	SkippedOmission                 // Skipped, for a Group's complete export that would have removed the Patient
+	Skipped      GapCause = iota // the chart was blocked during the import of the export
+	Removed                      // the export's entries have left a chart whose binding has ended
+	Unrepeatable                 // the gap is for several exports, or for an export that predates the person
+	// Only release 0.7.0 has opened gaps with the following causes.
+	Joined          // the patient has joined a Group or has returned, in an export without its history
+	SkippedOmission // Skipped, for a Group's complete export that would have removed the Patient
 )
 
-// absenceType is the Type of a Gap that only records an export which has omitted the patient. It affects no list.
+// absenceType is the Type of a Gap with which release 0.7.0 has recorded the omission of a duplicate. It affects no list.
 const absenceType = ""
 
 // Gap is an export whose resources of one type a patient's chart may lack.
@@ -39,9 +40,6 @@ type Coverage struct {
 	Export        order.Export
 	Sequences     []int64 // Export.Sequence, and those of the imports of the same files with other flags
 	CompleteTypes []string
-	// HistoryTypes are those of which the export has the history of each patient who has joined from Since on.
-	HistoryTypes []string
-	Since        int64 // Unix microseconds
 }
 
 // Position returns the age of the export.
@@ -65,30 +63,9 @@ func (g Gap) isFollowedBy(export order.Export) bool {
 	return export.OrderOmission(order.SourceState{Export: g.Export}) == order.Newer
 }
 
-// IsAbsent reports whether SetAbsent has recorded an omission of the patient, and no return since.
+// IsAbsent reports whether a gap records an omission of the patient, and no return since.
 func (b Binding) IsAbsent() bool {
 	return slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.isOpen() && gap.Type == absenceType })
-}
-
-// HasMembershipGap reports whether an open gap records a join or an omission of the patient.
-func (b Binding) HasMembershipGap() bool {
-	return b.IsAbsent() || b.hasOpenCause(Joined) || b.HasSkippedOmission()
-}
-
-// HasSkippedOmission reports whether only a block has kept the Patient that a Group's complete export omits.
-func (b Binding) HasSkippedOmission() bool { return b.hasOpenCause(SkippedOmission) }
-
-func (b Binding) hasOpenCause(cause GapCause) bool {
-	return slices.ContainsFunc(b.Gaps, func(gap Gap) bool { return gap.isOpen() && gap.Cause == cause })
-}
-
-// SetAbsent records that export, which the run with runNumber imports, omits or has the patient.
-func (b *Binding) SetAbsent(isAbsent bool, export order.Export, runNumber int64) {
-	if isAbsent {
-		b.Gaps = AddGap(b.Gaps, Gap{Export: export, Type: absenceType, Cause: Unrepeatable, RunNumber: runNumber})
-		return
-	}
-	b.closeGaps(runNumber, func(gap Gap) bool { return gap.Type == absenceType && gap.isFollowedBy(export) })
 }
 
 // IsClosedBy reports whether coverage is the same export, or a newer one with the history of the gap's type.
@@ -97,27 +74,18 @@ func (g Gap) IsClosedBy(coverage Coverage) bool {
 	if slices.Contains(coverage.Sequences, g.Export.Sequence) && g.isRepeatable() {
 		return isComplete || !g.IsComplete
 	}
-	return (isComplete || g.hasHistoryIn(coverage)) && g.isFollowedBy(coverage.Export)
-}
-
-// hasHistoryIn reports whether the gap is that of a join in the period of coverage, which has its type's history.
-func (g Gap) hasHistoryIn(coverage Coverage) bool {
-	isDated := g.Export.Time != 0 && !g.Export.IsMisdated()
-	isInPeriod := isDated && coverage.Since <= g.Export.Time && g.Export.Time <= coverage.Position().Time
-	return g.Cause == Joined && isInPeriod && slices.Contains(coverage.HistoryTypes, g.Type)
+	return isComplete && g.isFollowedBy(coverage.Export)
 }
 
 // HasOpenGap reports whether the patient's chart may lack resources of an export.
 func (b Binding) HasOpenGap() bool { return slices.ContainsFunc(b.Gaps, Gap.lacksResources) }
 
 // ListIncompleteKeys returns the sorted keys of the bound chart's lists that may lack resources of an export.
-// The Patient list is among them only after a SkippedOmission, because it would otherwise prove the patient's membership.
-// In other cases the record may not exist, and writing it would change what the chart admits.
+// The Patient list is not among them, because it may not exist, and writing it would change what the chart admits.
 func (b Binding) ListIncompleteKeys() (keys []string) {
 	types, _ := b.SummarizeGaps()
 	for _, resourceType := range types {
-		isExempt := resourceType == "Patient" && !b.HasSkippedOmission()
-		if b.ChartID != "" && !isExempt && resourceType != "Medication" {
+		if b.ChartID != "" && resourceType != "Patient" && resourceType != "Medication" {
 			keys = append(keys, "Patient/"+b.ChartID+"/"+resourceType)
 		}
 	}
@@ -151,9 +119,6 @@ func AddGap(gaps []Gap, next Gap) []Gap {
 		case gap.Type != next.Type:
 		case gap.RunNumber == next.RunNumber && gap.Export.Sequence == next.Export.Sequence:
 			gaps[index].ClosingRuns = nil
-			if next.Cause == Joined || next.Cause == SkippedOmission {
-				gaps[index].Cause = next.Cause
-			}
 			return gaps
 		case gap.isOpen():
 			openIndexes = append(openIndexes, index)
@@ -179,24 +144,16 @@ func mergeGaps(first, second Gap) Gap {
 
 // CloseGaps records that the run with runNumber imports coverage into the patient's chart.
 func (b *Binding) CloseGaps(coverage Coverage, runNumber int64) {
-	b.closeGaps(runNumber, func(gap Gap) bool { return gap.IsClosedBy(coverage) })
-}
-
-func (b *Binding) closeGaps(runNumber int64, isClosed func(Gap) bool) {
 	b.Gaps = slices.Clone(b.Gaps)
 	for index, gap := range b.Gaps {
-		if isClosed(gap) && !slices.Contains(gap.ClosingRuns, runNumber) {
+		if gap.IsClosedBy(coverage) && !slices.Contains(gap.ClosingRuns, runNumber) {
 			b.Gaps[index].ClosingRuns = append(slices.Clip(gap.ClosingRuns), runNumber)
 		}
 	}
 }
 
-// revertGaps keeps the gap of a join while a later run states the patient, because that run has opened none.
-func (b *Binding) revertGaps(isUndone func(runNumber int64) bool, rows []LedgerRow) {
-	b.Gaps = slices.DeleteFunc(slices.Clone(b.Gaps), func(gap Gap) bool {
-		isStatedLater := func(row LedgerRow) bool { return row.IsPresent && row.RunNumber > gap.RunNumber }
-		return isUndone(gap.RunNumber) && (gap.Cause != Joined || !slices.ContainsFunc(rows, isStatedLater))
-	})
+func (b *Binding) revertGaps(isUndone func(runNumber int64) bool) {
+	b.Gaps = slices.DeleteFunc(slices.Clone(b.Gaps), func(gap Gap) bool { return isUndone(gap.RunNumber) })
 	for index, gap := range b.Gaps {
 		b.Gaps[index].ClosingRuns = slices.DeleteFunc(slices.Clone(gap.ClosingRuns), isUndone)
 	}

@@ -36,6 +36,7 @@ type Binding struct {
 	History    []bindingRevision
 	Gaps       []gap
 	MarkedKeys []string
+	Coverage   []coverageEntry // since release 0.8.0
 }
 
 type bindingState struct {
@@ -158,6 +159,7 @@ func encodeBinding(value identity.Binding) Binding {
 		History:    ConvertSlice(value.History, encodeBindingRevision),
 		Gaps:       ConvertSlice(value.Gaps, encodeGap),
 		MarkedKeys: value.MarkedKeys,
+		Coverage:   ConvertSlice(value.Coverage, encodeCoverageEntry),
 	}
 }
 
@@ -168,6 +170,7 @@ func decodeBinding(stored Binding) identity.Binding {
 		History:    ConvertSlice(stored.History, decodeBindingRevision),
 		Gaps:       ConvertSlice(stored.Gaps, decodeGap),
 		MarkedKeys: stored.MarkedKeys,
+		Coverage:   ConvertSlice(stored.Coverage, decodeCoverageEntry),
 	}
 }
 

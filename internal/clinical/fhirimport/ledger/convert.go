@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/clinical/fhir"
 	"pickett.example/maskstore/internal/clinical/fhirimport/identity"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 	"pickett.example/maskstore/internal/clinical/fhirimport/order"
 )
@@ -91,13 +92,15 @@ func EncodeList(value merge.Ledger) List {
 		Rows: convertMap(value.Rows, func(name fhir.Name, value merge.Row) (string, row) {
 			return string(name), encodeRow(value)
 		}),
-		LastWriteID:   value.LastWriteID,
-		Intents:       ConvertSlice(value.Intents, encodeIntent),
-		Conflicts:     ConvertSlice(value.Conflicts, encodeConflict),
-		Accepted:      ConvertSlice(value.Accepted, encodeConflict),
-		AcceptingRuns: encodeAcceptances(value.AcceptingRuns),
-		Truncated:     Export(value.Truncated),
-		Closed:        ConvertSlice(value.Closed, encodeConflict),
+		LastWriteID:    value.LastWriteID,
+		Intents:        ConvertSlice(value.Intents, encodeIntent),
+		Conflicts:      ConvertSlice(value.Conflicts, encodeConflict),
+		Accepted:       ConvertSlice(value.Accepted, encodeConflict),
+		AcceptingRuns:  encodeAcceptances(value.AcceptingRuns),
+		Truncated:      Export(value.Truncated),
+		Closed:         ConvertSlice(value.Closed, encodeConflict),
+		CoverageStatus: uint8(value.Coverage.Status),
+		CoverageFilter: value.Coverage.Filter,
 	}
 }
 
@@ -114,6 +117,7 @@ func DecodeList(stored List) merge.Ledger {
 		AcceptingRuns: decodeAcceptances(stored.AcceptingRuns),
 		Truncated:     order.Export(stored.Truncated),
 		Closed:        ConvertSlice(stored.Closed, decodeConflict),
+		Coverage:      listcoverage.Verdict{Status: listcoverage.Status(stored.CoverageStatus), Filter: stored.CoverageFilter},
 	}
 }
 

@@ -1,41 +1,16 @@
 package ledger
 
-// Evidence is what exports have proven about a source's types. Release 0.6.0 lacks and drops it.
+// Evidence is what exports have proven about a source's types. Only release 0.7.0 has written it.
 type Evidence struct {
-	IsRecorded    bool
-	Proofs        []Proof
-	Arrival       Arrival
-	LegacyArrival Arrival
+	Proofs []Proof
 }
 
 // Proof is an element of an Evidence.
 type Proof struct {
 	Types       [2]uint64
-	ScopeHash   uint64
+	ScopeHash   uint64 // 0 for a whole server
 	Since       int64
-	End         ProofEnd
-	Complete    ProofEnd
-	Members     ProofEnd
-	Confirmed   ProofEnd
-	LastPartial ProofEnd
-	IsFinished  bool
+	End         struct{ Time int64 }
 	IsEmptyType bool
-
-	IsActiveOnly    bool
-	Until           int64
-	UntilExportedAt int64
-}
-
-// ProofEnd is the newest of some exports.
-type ProofEnd struct {
-	Time       int64
-	RunNumber  int64
-	UndatedRun int64
-}
-
-// Arrival identifies an export of Patients.
-type Arrival struct {
-	RunNumber int64
-	Time      int64
-	ScopeHash uint64
+	Until       int64
 }

@@ -5,7 +5,7 @@
 // them, so they can change freely.
 package ledger
 
-// The types in this file serve the formats 2 to 5. A field that a format lacks decodes as zero.
+// The types in this file serve the formats 2 to 6. A field that a format lacks decodes as zero.
 
 // RunCount is the number of runs whose undo logs a shard keeps.
 const RunCount = 10
@@ -46,8 +46,10 @@ type Source struct {
 	UntimedBefore      int64
 	Coverage           map[string][]Period // since format 4
 	HasCheckedBindings bool
+	HasCoverage        bool  // since release 0.8.0
 	FirstVersionedRun  int64 // release 0.6.0 lacks and drops it
 	Evidence           Evidence
+	Periods            map[string][]CoveredPeriod // since release 0.8.0
 }
 
 // PastExport identifies an export that a source has imported.
@@ -76,6 +78,7 @@ type Run struct {
 	Coverage         map[string][]Period // since format 4
 	FirstUndoneAfter int64               // release 0.6.0 lacks and drops it
 	Evidence         Evidence
+	Periods          map[string][]CoveredPeriod // since release 0.8.0
 }
 
 // Period is a span of time whose changes an export has.
@@ -131,14 +134,16 @@ type Shard struct {
 
 // List is the ledger of one list.
 type List struct {
-	Rows          map[string]row
-	LastWriteID   int64
-	Intents       []intent
-	Conflicts     []conflict
-	Accepted      []conflict
-	AcceptingRuns map[conflict]int64
-	Truncated     Export
-	Closed        []conflict
+	Rows           map[string]row
+	LastWriteID    int64
+	Intents        []intent
+	Conflicts      []conflict
+	Accepted       []conflict
+	AcceptingRuns  map[conflict]int64
+	Truncated      Export
+	Closed         []conflict
+	CoverageStatus uint8 // since release 0.8.0
+	CoverageFilter string
 
 	// Only the formats 2 and 3 set the following; see upgrade.go.
 	IsDisputed      bool

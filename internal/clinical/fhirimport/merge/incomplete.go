@@ -53,7 +53,7 @@ func (m *merger) updateIncompleteMark() {
 	isIncomplete = isIncomplete || slices.ContainsFunc(m.result.Ledger.Conflicts, Conflict.withholdsChange)
 	isIncomplete = isIncomplete || m.missesMedicationChange()
 	m.provenance.SetIncomplete(m.Name, isIncomplete)
-	m.changesIncompleteMark = isIncomplete != wasIncomplete
+	m.changesMarks = isIncomplete != wasIncomplete
 }
 
 // foldUnstoredResources reports whether the list lacks resources that an earlier merge skipped, and that the Ledger has

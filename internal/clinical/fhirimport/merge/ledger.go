@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/clinical/fhir"
 	"pickett.example/maskstore/internal/clinical/fhirimport/identity"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/order"
 )
 
@@ -23,7 +24,8 @@ type Ledger struct {
 	AcceptingRuns map[Conflict]int64
 	// Truncated is the last export whose new resources a list could not take, and Rows had no room for.
 	Truncated order.Export
-	Closed    []Conflict // that the writes of Intents close
+	Closed    []Conflict           // that the writes of Intents close
+	Coverage  listcoverage.Verdict // that the record has once the Intents are written
 }
 
 // Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.

@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/order"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records/envelope"
@@ -65,12 +66,8 @@ type Source struct {
 	// UnfinishedRun is the number of the last interrupted import whose changes the lists may still lack after this one, or 0.
 	UnfinishedRun int64
 	// FirstVersionedRun is, for an import, the first run that has kept the version in a reference to a Medication.
-	FirstVersionedRun int64
-	// Arrival is that of each Patient which the run adds to a chart.
-	Arrival      provenance.Arrival
-	SelectsGroup bool // the export is a regular one of a Group
-	// ReturnArrival is that of each Patient which an undo returns, or zero if the record's own is still valid.
-	ReturnArrival provenance.Arrival
+	FirstVersionedRun     int64
+	AwaitsRepeatedImports bool // the Ledger is restored, and no operator has confirmed it
 	// ListWithheldVersions is Ledger.ListWithheldVersions of a Medication's own record. It may be nil.
 	ListWithheldVersions func(fhir.Name) []Statement
 }
@@ -90,6 +87,8 @@ type Input struct {
 	// Complete is the export if Changes has every resource that the source has for the list, and otherwise zero.
 	Complete order.Export
 	Now      int64 // Unix microseconds
+	// Coverage is the verdict of the list's patients after the command, or nil if the merge does not change that.
+	Coverage *listcoverage.Verdict
 	// ListTypes are added to the record, a chart's Patient, if it needs a write.
 	ListTypes envelope.ListTypes
 	// IsDeparturePass means that the merge only removes the entries of patients that leave the chart.
@@ -166,9 +165,9 @@ type merger struct {
 	// pinnedNames are those of the pinned entries that are not the source's, and so have no element in rewrites.
 	pinnedNames []fhir.Name
 	// mayHideDeletions means that a client may have removed resources of the source that have no base.
-	mayHideDeletions      bool
-	changesIncompleteMark bool
-	result                Result
+	mayHideDeletions bool
+	changesMarks     bool
+	result           Result
 }
 
 func newMerger(input Input) *merger {
@@ -183,6 +182,7 @@ func newMerger(input Input) *merger {
 	maps.Copy(m.rows, input.Ledger.Rows)
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
 	m.result.Ledger.Truncated = input.Ledger.Truncated
+	m.result.Ledger.Coverage = input.Ledger.Coverage
 	for _, change := range input.Changes {
 		m.changes[change.Name] = change
 	}
@@ -268,6 +268,7 @@ func (m *merger) mergeRows() {
 	m.checkLaterPatient()
 	m.checkTruncation()
 	m.updateIncompleteMark()
+	m.updateCoverage()
 }
 
 // prepareWrite sets the result's Record and Intent. A write is needed also if only a base has
@@ -283,7 +284,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
 	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
 		m.ConfirmsLedger && m.isAheadOfLedger()
-	needsWrite = needsWrite || m.changesIncompleteMark || m.joinsGroup()
+	needsWrite = needsWrite || m.changesMarks
 	lastBases := m.Ledger.getLastBases()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if m.bases[name] != lastBases[name] {
@@ -295,7 +296,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 		return
 	}
 	record := envelope.Plaintext{Value: m.Record.Value, Deleted: m.Record.Deleted || m.Version.IsZero()}
-	if m.Version.IsZero() && m.changesIncompleteMark {
+	if m.Version.IsZero() && m.changesMarks {
 		record = newEmptyList()
 	}
 	if m.result.IsChanged {
@@ -305,7 +306,6 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	if !record.Deleted {
 		m.updateMissingEntries()
 	}
-	m.recordArrival(recoveredBases)
 	m.provenance.SetMark(m.Name, intent.WriteID)
 	if m.result.IsChanged && (m.IsDeparturePass || m.followsRemovedPatient()) {
 		m.provenance.SetDepartureTime(intent.WriteID)

@@ -14,8 +14,8 @@ import (
 // ListStatements returns the row's state and the other states that may be newer.
 func (r Row) ListStatements() []Statement { return append([]Statement{r.Statement}, r.Unordered...) }
 
-// resolvePatient returns the hash of the source's ID of the statement's patient, or 0 if that is unknown.
-func (s Statement) resolvePatient(key string) fhir.SourcePatient {
+// ResolvePatient returns the hash of the source's ID of the statement's patient, or 0 if that is unknown.
+func (s Statement) ResolvePatient(key string) fhir.SourcePatient {
 	if s.State.Patient == fhir.UnmappedPatient {
 		return fhir.HashPatientID(chart.ParsePatientID(key))
 	}
@@ -27,7 +27,7 @@ func (s Statement) resolvePatient(key string) fhir.SourcePatient {
 func (r Row) MayBelongTo(patient fhir.SourcePatient, key string) bool {
 	hasOwner := false
 	for _, statement := range r.ListStatements() {
-		owner := statement.resolvePatient(key)
+		owner := statement.ResolvePatient(key)
 		if owner == patient {
 			return true
 		}
@@ -80,7 +80,7 @@ func (l Ledger) ListPatientRows(key string, hasSharedIDs bool) (rows []identity.
 		for _, statement := range row.ListStatements() {
 			patientRow := identity.LedgerRow{
 				Evidence:  row.Evidence,
-				Patient:   statement.resolvePatient(key),
+				Patient:   statement.ResolvePatient(key),
 				SameAs:    statement.State.SameAs,
 				ChartID:   chartID,
 				RunNumber: row.RunNumber,
@@ -115,5 +115,5 @@ func (s Step) FindPatient() fhir.SourcePatient {
 	if s.Row == nil {
 		return 0
 	}
-	return s.Row.resolvePatient(s.Key)
+	return s.Row.ResolvePatient(s.Key)
 }

@@ -19,7 +19,8 @@ func skipList(input Input, detail string) Result {
 	m.reportSkippedList(detail)
 	m.checkMergedPatients()
 	// A Patient that is no Bundle still identifies its chart's person, and the FHIR API serves no empty list beside it.
-	hasMissedChange := detail == DetailNotBundle && !chart.IsPatientKey(m.Key) && m.hasUnmergedRows()
+	verdict, _ := m.selectCoverage()
+	hasMissedChange := detail == DetailNotBundle && !chart.IsPatientKey(m.Key) && (m.hasUnmergedRows() || verdict.IsShort())
 	// A present mark is written too, because an interrupted write that clears it could otherwise still take effect.
 	m.result.NeedsMark = (detail == DetailTooLarge || hasMissedChange) && m.isPatientList()
 	return m.result

@@ -16,6 +16,9 @@ type History struct {
 	OwnsLegacyLists bool                    // see merge.Source
 	TakenKeys       map[string]bool         // true for the records in which the run has a merge.TakeSource
 	Blocked         BlockedLists            // may be nil
+	// MayOmit reports whether the export would have each resource of resourceType of patient, which is 0 if it is unknown.
+	// If it is nil, Plan.CompleteTypes decides.
+	MayOmit func(resourceType string, patient fhir.SourcePatient) bool
 }
 
 // BlockedLists are the lists that an import may not change.
@@ -25,8 +28,6 @@ type BlockedLists interface {
 	// SkipChange is called for each resource of the export that would otherwise be merged into that list.
 	// patient is the only one whom the change concerns, or 0.
 	SkipChange(key string, patient fhir.SourcePatient)
-	// SkipPatientRemoval follows SkipChange if the change would have removed the Patient resource of patient.
-	SkipPatientRemoval(patient fhir.SourcePatient)
 	// HasPatients reports whether any patient is blocked.
 	HasPatients() bool
 	// FindPatient reports whether patient is blocked, and if so, whether it is bound to the chart that it claims.
@@ -97,12 +98,14 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		return p.checkMedicationCopies(group)
 	case known.Presence == order.NeverSeen && !isSuspected:
 		return nil
-	case !p.CompleteTypes[resourceType]:
-		if p.Options.IsComplete && len(p.Options.RequestedTypes) == 0 && known.Presence == order.Present {
+	case len(group.omittedKeys) == 0 && (len(group.keys) > 0 || !p.CompleteTypes[resourceType]):
+		isOtherType := p.Options.IsComplete && len(p.Options.RequestedTypes) == 0 && !p.CompleteTypes[resourceType]
+		if isOtherType && known.Presence == order.Present {
 			p.comparison.OtherTypes[resourceType]++
 		}
 		return nil
 	default: // also if the resource is known to be absent, because a restore may have brought it back
+		group.keys = group.omittedKeys
 		decision.state.Presence, decision.order = order.Omitted, group.getOrder(export.OrderOmission)
 		decision.state.Export.ModifiedAt = p.fileTimes[resourceType]
 		if known.Presence == order.Deleted && known.VersionNumber != 0 {
@@ -253,9 +256,6 @@ func (p *Plan) skipBlockedList(key string, group *resourceGroup, exportOrder ord
 	}
 	if exportOrder != order.Older && !group.name.IsMedication() {
 		p.history.Blocked.SkipChange(key, patient)
-		if group.name.GetType() == "Patient" && len(ownKeys) == 0 && slices.Contains(group.listedKeys, key) {
-			p.history.Blocked.SkipPatientRemoval(fhir.HashPatientID(fhir.Reference{Name: group.name}.GetID()))
-		}
 	}
 	return true
 }

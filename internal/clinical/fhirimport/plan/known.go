@@ -41,7 +41,7 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 			}
 		}
 	}
-	return nil
+	return p.AddStoredVerdict(key, ledger)
 }
 
 // AddLegacyEntries adds the entries of the list with key that release 0.1.0 may have imported from the source.
@@ -83,6 +83,7 @@ type resourceGroup struct {
 	openStates         []order.SourceState // that may be newer than known
 	keys               []string            // of every list that has a ledger row or a line for the resource
 	listedKeys         []string            // of the rows with flagListed
+	omittedKeys        []string            // of the rows whose resource the export would have, if the source still had it
 	legacyKeys         []string            // of the legacy entries that have no ledger row
 	hasLegacyRow       bool
 	medicationRows     []*item // the ledger rows, if the resource is a Medication
@@ -124,6 +125,17 @@ func (g *resourceGroup) getOrder(compare func(order.SourceState) order.Order) or
 	return result
 }
 
+// mayOmitRow applies History.MayOmit to row, a ledger row of the resource called name.
+func (p *Plan) mayOmitRow(name fhir.Name, row item) bool {
+	switch {
+	case p.history.MayOmit == nil:
+		return p.CompleteTypes[name.GetType()]
+	case name.GetType() == "Patient":
+		return p.history.MayOmit(name.GetType(), fhir.HashPatientID(fhir.Reference{Name: name}.GetID()))
+	}
+	return p.history.MayOmit(name.GetType(), merge.Statement{State: row.state}.ResolvePatient(row.keys[0]))
+}
+
 func (p *Plan) visitResources(ctx context.Context, problems *fhir.InputError, visit func(*resourceGroup) error) error {
 	var group resourceGroup
 	for entry, err := range p.byName.All(ctx) {
@@ -135,7 +147,11 @@ func (p *Plan) visitResources(ctx context.Context, problems *fhir.InputError, vi
 			return err
 		}
 		group.name = fhir.Name(entry.Key)
-		group.addItem(new(decodeItem(entry.Value)), fhir.Position(entry.Origin), problems)
+		next := decodeItem(entry.Value)
+		if next.kind == kindLedgerRow && p.mayOmitRow(group.name, next) {
+			group.omittedKeys = append(group.omittedKeys, next.keys...)
+		}
+		group.addItem(&next, fhir.Position(entry.Origin), problems)
 	}
 	if group.name == "" {
 		return nil

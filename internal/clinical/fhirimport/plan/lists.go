@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/clinical/fhir"
+	"pickett.example/maskstore/internal/clinical/fhirimport/listcoverage"
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
 	"pickett.example/maskstore/internal/clinical/fhirimport/order"
 )
@@ -19,7 +20,10 @@ type List struct {
 	Checks   merge.Checks
 	// Departures are the changes of AddDeparture, also those that Changes has a newer statement for.
 	Departures []merge.Change
+	Coverage   listcoverage.Verdict // of the chart's patients
+	HasItems   bool                 // the plan has more for the list than its coverage
 
+	ledger            listcoverage.List
 	boundVersions     map[fhir.Name]merge.Change // see KeepKnownReferences
 	ownIncompleteName fhir.Name                  // of the last incomplete version that the export has for this list
 }
@@ -28,14 +32,8 @@ type List struct {
 // and then of their shards. The lists do not depend on the order of the files or of their lines.
 // A blocked list has only the changes of AddDeparture.
 func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
-	var isBlocked bool // of the list whose items are being added
-	var checkedKey string
 	addItem := func(list *List, name fhir.Name, next item, isFirst bool) {
-		if list.Key != checkedKey {
-			checkedKey = list.Key
-			isBlocked = p.history.Blocked != nil && p.history.Blocked.HasList(list.Key)
-		}
-		if isBlocked {
+		if list.ledger.IsBlocked {
 			p.addDeparture(list, name, next, isFirst)
 		} else {
 			p.addItem(list, name, next, isFirst)
@@ -43,9 +41,9 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 	}
 	return p.visitLists(ctx, addItem, func(list List) error {
 		list.Checks.StatedLinks = p.listStatedLinks(list.Key)
-		if isBlocked {
-			checks := merge.Checks{StatedLinks: list.Checks.StatedLinks}
-			return visit(List{Key: list.Key, Changes: list.Changes, Departures: list.Departures, Checks: checks})
+		if list.ledger.IsBlocked {
+			list.Checks = merge.Checks{StatedLinks: list.Checks.StatedLinks}
+			return visit(list)
 		}
 		if p.CompleteTypes[path.Base(list.Key)] {
 			list.Complete = p.history.Export
@@ -60,7 +58,7 @@ func (p *Plan) VisitDepartures(ctx context.Context, visit func(List) error) erro
 		if len(list.Departures) == 0 {
 			return nil
 		}
-		return visit(List{Key: list.Key, Changes: list.Departures})
+		return visit(List{Key: list.Key, Changes: list.Departures, HasItems: true})
 	})
 }
 
@@ -92,7 +90,13 @@ func (p *Plan) visitLists(ctx context.Context, addItem func(*List, fhir.Name, it
 			}
 			list = List{Key: key}
 			_, list.Checks.IsOversized = slices.BinarySearch(p.Summary.OversizedKeys, key)
+			list.ledger.IsBlocked = p.history.Blocked != nil && p.history.Blocked.HasList(key)
 		}
+		if name == coverageName {
+			p.addCoverage(&list, entry.Value)
+			continue
+		}
+		list.HasItems = true
 		addItem(&list, name, decodeItem(entry.Value), entry.Key != previousSortKey)
 		previousSortKey = entry.Key
 	}

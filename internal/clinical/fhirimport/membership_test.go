@@ -4,20 +4,12 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
-	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 const (
 	appointmentRequest      = serverRequest + ",Appointment"
 	groupAppointmentRequest = "Group/1/" + appointmentRequest
-	outOfDateOutput         = "Reason:out-of-date"
 )
-
-// expectNeedlessConflict runs importExports, which fails on a false out-of-date conflict while bugID is open.
-func expectNeedlessConflict(t *testing.T, bugID string, importExports func(*testCluster)) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, bugID, outOfDateOutput, func(t *testing.T) { importExports(newMemoryCluster(t)) })
-}
 
 func (c *testCluster) addPatientDeletion(next testImport) testImport {
 	next.input.DeletedPaths = c.writeLines(
@@ -62,23 +54,25 @@ func TestSharedResourceHidesNoReturnOfADuplicate(t *testing.T) {
 }
 
 // The patient's other allergy was edited after _until.
-func TestKnownBugExportWithUntilServesAPartialList(t *testing.T) {
-	expectServedList(t, "s4gap-4", func(c *testCluster) {
+func TestExportWithUntilServesNoPartialList(t *testing.T) {
+	t.Parallel()
+	checkUnservedList(t, func(c *testCluster) {
 		request := addUntil(serverRequest, 2) + "&_since=1970-01-01T00:00:00Z"
 		c.requireImport(c.newRequestImport(3, request, formatPatient(0, "A", 1940), formatAllergy("b", 0, "latex")))
 	})
 }
 
-func TestKnownBugBlockedMemberCountsAsNew(t *testing.T) {
-	expectNeedlessConflict(t, "s4gap-5", func(c *testCluster) {
-		c.checkConflicts(c.newImport("south", formatPatient(0, "Adah", 1940)))
-		complete := c.newRequestImport(1, groupRequest, formatPatient(0, "Ada", 1940)).sharePatientIDs()
-		increment := c.newRequestImport(2, addSince(groupRequest, 1), formatAllergy("b", 0, "latex")).sharePatientIDs()
-		conflicts := c.checkConflicts(complete, merge.ReasonIdentity)
-		c.requireImport(increment)
-		c.requireImport(complete.resolveConflicts(merge.ConfirmIdentity, conflicts...))
-		c.checkConflicts(increment)
-	})
+func TestRepeatedExportsCloseTheGapsOfABlockedMember(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatPatient(0, "Adah", 1940)))
+	complete := c.newRequestImport(1, groupRequest, formatPatient(0, "Ada", 1940)).sharePatientIDs()
+	increment := c.newRequestImport(2, addSince(groupRequest, 1), formatAllergy("b", 0, "latex")).sharePatientIDs()
+	conflicts := c.checkConflicts(complete, merge.ReasonIdentity)
+	c.requireImport(increment)
+	c.requireImport(complete.resolveConflicts(merge.ConfirmIdentity, conflicts...))
+	c.checkConflicts(increment)
+	c.checkExported(true)
 }
 
 func TestMemberHistoryClosesTheGapOfAnotherTypesExport(t *testing.T) {
@@ -88,31 +82,31 @@ func TestMemberHistoryClosesTheGapOfAnotherTypesExport(t *testing.T) {
 	c.requireImport(c.newRequestImport(1, groupRequest, formatPatient(1, "B", 1950)))
 	c.requireImport(c.newRequestImport(2, addSince(request+patientType, 1), formatPatient(0, "A", 1940)).stateMemberHistory())
 	c.checkConflicts(c.newRequestImport(3, addSince(request+allergyType, 1), formatAllergy("b", 0, "latex")).stateMemberHistory())
+	c.checkExported(true)
 }
 
-func TestKnownBugExportWithUntilLosesMemberHistory(t *testing.T) {
+func TestMemberWhoJoinsInAnExportWithUntilIsCoveredByTheNextOne(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "s4gap-7", "expected an exported type: true", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		other := formatPatient(1, "B", 1950)
-		c.checkConflicts(c.newRequestImport(1, groupRequest, other))
-		c.checkConflicts(c.newRequestImport(3, addUntil(addSince(groupRequest, 1), 2), formatPatient(0, "A", 1940)).stateMemberHistory())
-		c.checkConflicts(c.newRequestImport(4, addSince(groupRequest, 2), other).stateMemberHistory())
-		c.checkExported(true)
-	})
+	c := newMemoryCluster(t)
+	other := formatPatient(1, "B", 1950)
+	c.checkConflicts(c.newRequestImport(1, groupRequest, other))
+	c.checkConflicts(c.newRequestImport(3, addUntil(addSince(groupRequest, 1), 2), formatPatient(0, "A", 1940)).stateMemberHistory())
+	c.checkConflicts(c.newRequestImport(4, addSince(groupRequest, 2), other).stateMemberHistory())
+	c.checkExported(true)
 }
 
-func TestKnownBugDuplicateWithoutAPatientReturnsInEachExport(t *testing.T) {
-	expectNeedlessConflict(t, "s4gap-8", func(c *testCluster) {
-		newImport := func(day int, resourceType, line string) testImport {
-			return c.addPatientMap(c.newRequestImport(day, "$export?_type="+resourceType, line), "8,0,", "0,0,8")
-		}
-		for day := 1; day <= 4; day += 3 {
-			c.requireImport(newImport(day, patientType, formatPatient(8, "A", 1940)))
-			c.requireImport(newImport(day+1, allergyType, formatAllergy("a", 8, "latex")))
-			c.checkConflicts(newImport(day+2, "MedicationRequest", formatOrder("r", "active")))
-		}
-	})
+func TestDuplicateWithoutAPatientHasNoConflict(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	newImport := func(day int, resourceType, line string) testImport {
+		return c.addPatientMap(c.newRequestImport(day, "$export?_type="+resourceType, line), "8,0,", "0,0,8")
+	}
+	for day := 1; day <= 4; day += 3 {
+		c.requireImport(newImport(day, patientType, formatPatient(8, "A", 1940)))
+		c.requireImport(newImport(day+1, allergyType, formatAllergy("a", 8, "latex")))
+		c.checkConflicts(newImport(day+2, "MedicationRequest", formatOrder("r", "active")))
+		c.checkExported(day > 1) // The first export of allergies precedes the duplicate.
+	}
 }
 
 func TestRepeatedExportReturnsNoDeletedPatient(t *testing.T) {
@@ -136,22 +130,24 @@ func TestReferenceReturnsNoDeletedPatient(t *testing.T) {
 	c.checkConflicts(c.newRequestImport(4, addSince(appointmentRequest, 3), formatAppointment("cancelled", "Patient/0", "Patient/1")))
 }
 
-func TestKnownBugFilterCountsAsAGroupWithoutAManifest(t *testing.T) {
-	expectNeedlessConflict(t, "s4gap-11", func(c *testCluster) {
-		const request = "$export?_type=AllergyIntolerance,MedicationRequest&_typeFilter=MedicationRequest%3Fintent%3Dorder"
-		c.requireImport(c.newRequestImport(1, request, formatAllergy("a", 1, "soy")))
-		next := c.newImport("north", formatAllergy("b", 0, "latex")).refuseGaps()
-		next.Since, next.ExportedAt = getDay(1), getDay(2)
-		c.checkConflicts(next)
-	})
+func TestFilterIsNoGroupWithoutAManifest(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	const request = "$export?_type=AllergyIntolerance,MedicationRequest&_typeFilter=MedicationRequest%3Fintent%3Dorder"
+	c.requireImport(c.newRequestImport(1, request, formatAllergy("a", 1, "soy")))
+	next := c.newImport("north", formatAllergy("b", 0, "latex")).refuseGaps().omitRequest()
+	next.Since, next.ExportedAt = getDay(1), getDay(2)
+	c.checkConflicts(next)
+	c.checkExported(true)
 }
 
-func TestKnownBugCompleteExportClosesNoGapOfATypeWithoutAFile(t *testing.T) {
-	expectNeedlessConflict(t, "s4gap-13", func(c *testCluster) {
-		const request = "Group/1/$export?_format=json"
-		patient, other := formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)
-		c.requireImport(c.newRequestImport(1, groupRequest, other))
-		c.requireImport(c.newRequestImport(2, addSince(request, 1), patient))
-		c.checkConflicts(c.newRequestImport(3, request, patient, other))
-	})
+func TestCompleteExportCoversATypeWithoutAFile(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	const request = "Group/1/$export?_format=json"
+	patient, other := formatPatient(0, "A", 1940), formatPatient(1, "B", 1950)
+	c.requireImport(c.newRequestImport(1, groupRequest, other))
+	c.requireImport(c.newRequestImport(2, addSince(request, 1), patient))
+	c.checkConflicts(c.newRequestImport(3, request, patient, other))
+	c.checkExported(true)
 }

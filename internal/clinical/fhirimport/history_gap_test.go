@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
-	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
 // In each test of checkUnservedList, the source has an allergy of chart 0 that its list lacks.
@@ -15,6 +14,8 @@ import (
 const (
 	serverRequest    = "$export?_type=Patient,AllergyIntolerance"
 	groupRequest     = "Group/1/" + serverRequest
+	groupPatients    = "Group/1/$export?_type=Patient"
+	groupAllergies   = "Group/1/$export?_type=AllergyIntolerance"
 	servedListOutput = "the list is served as complete"
 )
 
@@ -43,19 +44,11 @@ func (c *testCluster) omitPatientOfA(mapRows ...string) {
 
 // checkUnservedList runs importExports, after which a search of the allergies of chart 0 must fail.
 func checkUnservedList(t *testing.T, importExports func(*testCluster)) {
-	m := &answerModel{testCluster: newMemoryCluster(t)}
-	importExports(m.testCluster)
-	list, err := m.Records.Read(t.Context(), formatKey(0))
-	requireNoError(t, err)
-	if m.readsAsEmpty(0) || (m.hasImportedAllergy(0) && !list.IsIncomplete()) {
+	c := newMemoryCluster(t)
+	importExports(c)
+	if c.isServed(0) {
 		t.Error(servedListOutput + ", expected an error")
 	}
-}
-
-// expectServedList is checkUnservedList for an open bug.
-func expectServedList(t *testing.T, bugID string, importExports func(*testCluster)) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, bugID, servedListOutput, func(t *testing.T) { checkUnservedList(t, importExports) })
 }
 
 // s4client-1
@@ -193,6 +186,10 @@ func TestManifestWithoutARequestProvesNoHistoryOfANewPatient(t *testing.T) {
 			}
 			next.RequestURL = "https://ehr.example/fhir/" + groupRequest
 			requireNoError(c.t, ApplyManifest(path, &next.input, &next.ImportOptions))
+			if index > 0 {
+				c.checkRefusal(next, "does not list its members")
+				next.AllowsGap = true
+			}
 			c.requireImport(next)
 		}
 	})
