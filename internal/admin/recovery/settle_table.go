@@ -23,7 +23,7 @@ func buildSettledTable(candidates []StoredCandidate, settled wire.Version, write
 		if candidate.isStable {
 			stable = decoded
 		}
-		for _, entry := range append(decoded.Evicted.ListEntries(), decoded.Entries...) {
+		for _, entry := range decoded.ListRequests() {
 			if !candidate.isStable {
 				entry.Outcome = requesttable.Unknown
 			}

@@ -300,8 +300,7 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 		return
 	}
 	table := r.decodeTable(higher)
-	chunkEntries := r.listChunkEntries(&table)
-	entries, evicted := slices.Concat(table.Entries, chunkEntries), append(table.Evicted.ListEntries(), chunkEntries...)
+	entries := r.listRequests(&table)
 	isLost := func(entry requesttable.Entry) bool {
 		if slices.Contains(entries, entry) {
 			return false
@@ -310,14 +309,14 @@ func (s *simulation) checkDescent(r *record, lower, higher wire.Version) {
 			return false
 		}
 		hasID := func(other requesttable.Entry) bool { return other.ID == entry.ID }
-		isForgotten := !entry.IsAnchored && !s.mayForgetRequests(r) && !slices.ContainsFunc(evicted, hasID)
+		isForgotten := !entry.IsAnchored && !s.mayForgetRequests(r) && !slices.ContainsFunc(entries, hasID)
 		return isForgotten || table.Horizon.Less(entry.ETag.Position())
 	}
 	isSameSlot := lower.Sequence > 0 && lower.NextSlot() == higher.NextSlot() && lower.Ballot == wire.Ballot{}
 	isETagContinued := !higher.ETag().Less(lower.ETag()) && (!isSameSlot || lower.ETag() == higher.ETag())
 	isETagContinued = isETagContinued || requesttable.IsChunk(r.id, &higher) // A chunk may replace a settled one.
 	lowerTable := r.decodeTable(lower)
-	lowerEntries := append(r.listChunkEntries(&lowerTable), lowerTable.Entries...)
+	lowerEntries := r.listRequests(&lowerTable)
 	if !isETagContinued || slices.ContainsFunc(lowerEntries, isLost) {
 		s.reportViolation(ViolationLostWrite, "the stable version %s of %v does not descend from the stable version %s",
 			formatVersion(higher), r, formatVersion(lower))

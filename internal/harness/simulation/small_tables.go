@@ -87,8 +87,8 @@ func (r *record) getRecordOrChunk(id wire.RecordID) *record {
 	return r.chunks[len(r.chunks)-1]
 }
 
-// listChunkEntries returns the entries in the chunks that table names, whether or not servers still have those.
-func (r *record) listChunkEntries(table *requesttable.Table) (entries []requesttable.Entry) {
+// listRequests includes the chunks that table names, whether or not servers still have those.
+func (r *record) listRequests(table *requesttable.Table) (entries []requesttable.Entry) {
 	for _, chain := range table.Chains {
 		expected := chain.Digest
 		readChunk := func(id wire.RecordID) ([]byte, error) {
@@ -101,10 +101,10 @@ func (r *record) listChunkEntries(table *requesttable.Table) (entries []requestt
 			return nil, nil
 		}
 		_, _ = requesttable.VisitChunks(r.id, chain.ChunkChain, readChunk, func(chunk *requesttable.Table) {
-			entries = slices.Concat(entries, chunk.Entries, chunk.Evicted.ListEntries())
+			entries = append(entries, chunk.ListRequests()...)
 		})
 	}
-	return entries
+	return append(entries, table.ListRequests()...)
 }
 
 // inventChunkAnswer denies every request, claims all of them, or lacks every chain.

@@ -110,8 +110,8 @@ type call struct {
 	delivered *proposal
 	// finalError, unless nil, is the error of a request with IsErrorFinal, which is then never evaluated again.
 	finalError *finalError
-	// chunkBallot is the last ballot in which the call has sent a chunk.
-	chunkBallot wire.RecordBallot
+	// failedChunkBallot is the last ballot in which members have refused a chunk.
+	failedChunkBallot wire.RecordBallot
 	// isDelegated says that another call may make the request take effect, as far as this one knows.
 	isDelegated bool
 	// needsExclusiveBallot says that a shared ballot has shown a base, whose value the request must read.

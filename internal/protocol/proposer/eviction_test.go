@@ -116,7 +116,6 @@ func TestBatchFollowsTheEvictionOfOtherRefusals(t *testing.T) {
 		}
 		table.EvictEntries(requesttable.MaxEntryCount)
 		env := newTurnEnvironment(table, 10, makeAnnouncement(kindPatch, 1, "+other"))
-		env.stores = []bool{true, true} // The first may be that of a chunk.
 		_, err := env.runWrite(ownPatch)
 		if stored := env.sent[len(env.sent)-1].Value; err != nil || string(stored) != "own+other" {
 			t.Errorf("%s: Write returned %v and stored %q, expected both patches", name, err, stored)
@@ -144,6 +143,33 @@ func TestOnlyEntriesThatNoCallSeeksAreRemovedEarly(t *testing.T) {
 		table.RemoveFinished(test.request.FinishedRequests)
 		if _, isFound := table.FindEntry(c.id); isFound == test.isRemoved || table.Horizon != (wire.Position{}) {
 			t.Errorf("%s: the table is %+v, expected a removal: %t", name, table, test.isRemoved)
+		}
+	}
+}
+
+// A later ballot could adopt another version that has sealed other bytes for the same address.
+func TestChunkIsStoredOnlyOnceItsVersionIsChosen(t *testing.T) {
+	table := makeFullTable(uint64(2 * requesttable.DefaultCapacity.ChunkRequestCount))
+	table.SealChunk(1, makeETag(2).Position(), requesttable.DefaultCapacity)
+	for name, test := range map[string]struct {
+		isStable         bool
+		committedCounter uint64
+		storeCount       int
+	}{
+		"unproven": {false, 1, 1}, "stable base": {true, 1, 2}, "committed position": {false, 2, 2},
+	} {
+		env := &scriptedEnvironment{stores: []bool{true, true}}
+		env.prepares = append(env.prepares, func() register.PrepareResult {
+			return register.PrepareResult{
+				IsPromised: true, Ballot: makeBallot(4), Base: makeState(makeETag(3), 3, table)(),
+				IsBaseStable: test.isStable, Committed: makeETag(test.committedCounter).Position(),
+			}
+		})
+		if _, err := env.runWrite(Request{}); err != nil || len(env.sent) != test.storeCount {
+			t.Fatalf("%s: Write returned %v after %d Stores, expected %d", name, err, len(env.sent), test.storeCount)
+		}
+		if stored, _ := requesttable.Decode(env.sent[len(env.sent)-1].Table); len(stored.Chains) != test.storeCount-1 {
+			t.Errorf("%s: the table names %d chains, expected %d", name, len(stored.Chains), test.storeCount-1)
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 	if err := c.checkGuard(); err != nil {
 		return nil, err
 	}
-	if err := c.storeChunk(prepared, table, 1+len(p.members)); err != nil {
+	if err := c.storeChunk(prepared, table); err != nil {
 		return nil, err
 	}
 	c.advanceSerial(table, prepared.Base)
@@ -149,6 +149,7 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 
 // addEntries records p in table, and evicts the expired entries.
 func (c *call) addEntries(table *requesttable.Table, p *proposal) {
+	c.sealChunk(table, p, 1+len(p.members))
 	if p.effect.Stored != nil {
 		table.AddUnknownRequests(c.request.RestoredRequests, p.etag, c.request.TableCapacity.EntryCount)
 	}

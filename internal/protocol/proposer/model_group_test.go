@@ -73,9 +73,11 @@ type modelGroup struct {
 
 	promise wire.RecordBallot
 	chosen  register.ReadResult
-	// unchosen, unless zero, is above chosen, and the next ballot may adopt it.
-	unchosen register.ReadResult
-	chunks   map[wire.RecordID]register.ReadResult
+	// unchosen are above chosen. A ballot may adopt any of them, even if an earlier one has excluded it.
+	unchosen []register.ReadResult
+	// hasLostChunk means that a chosen table has named a chunk which the group lacks.
+	hasLostChunk bool
+	chunks       map[wire.RecordID]register.ReadResult
 
 	chunkStoreCount, searchCount, chunkReadCount int
 }
@@ -215,11 +217,10 @@ func (w *modelWriter) Prepare(_ wire.RecordID, options register.PrepareOptions) 
 func (w *modelWriter) promiseBallot(nonce uint64, result *register.PrepareResult) {
 	w.promise = wire.RecordBallot{Term: 1, Round: w.promise.Round + 1, Nonce: nonce}
 	result.Ballot = w.promise
-	result.IsBaseStable = w.unchosen.Version.IsZero() || w.random.IntN(2) == 0
-	result.Base = w.describeRead(w.unchosen)
-	if result.IsBaseStable {
-		result.Base = w.describeRead(w.chosen)
-	}
+	index := w.random.IntN(1 + len(w.unchosen))
+	result.IsBaseStable = index == 0 && !w.drawFault()
+	result.Base = w.describeRead(append([]register.ReadResult{w.chosen}, w.unchosen...)[index])
+	result.Committed = w.chosen.Version.Position()
 	result.Counter = result.Base.Version.Counter
 }
 
@@ -234,11 +235,12 @@ func (w *modelWriter) Store(id wire.RecordID, options register.StoreOptions) (re
 	case options.Version.RecordBallot != w.promise:
 		return register.StoreResult{}, nil
 	case w.drawFault():
-		w.unchosen = stored
+		w.unchosen = append(w.unchosen, stored)
 		return register.StoreResult{}, nil
 	}
 	w.chosen = stored
-	w.unchosen = register.ReadResult{}
+	w.unchosen = nil
+	w.checkChunks()
 	for _, member := range w.drawQuorum() {
 		w.commitOn(w.members[member])
 	}
@@ -246,6 +248,18 @@ func (w *modelWriter) Store(id wire.RecordID, options register.StoreOptions) (re
 		return register.StoreResult{}, register.SetOutcome(register.ErrOutcomeUnknown, errModelCrash)
 	}
 	return register.StoreResult{IsStored: true}, nil
+}
+
+func (g *modelGroup) checkChunks() {
+	if g.faultRate == 0 {
+		return
+	}
+	table, _ := requesttable.Decode(g.chosen.Table)
+	readChunk := func(id wire.RecordID) ([]byte, error) { return g.chunks[id].Value, nil }
+	for _, chain := range table.Chains {
+		isComplete, _ := requesttable.VisitChunks(wire.RecordID{}, chain.ChunkChain, readChunk, func(*requesttable.Table) {})
+		g.hasLostChunk = g.hasLostChunk || !isComplete
+	}
 }
 
 func (w *modelWriter) storeChunk(id wire.RecordID, chunk register.ReadResult) (isStored bool) {

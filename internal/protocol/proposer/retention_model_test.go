@@ -52,7 +52,7 @@ const maxModelEventCount = 150
 func newRetentionRun(seed uint64, flaw modelFlaw) *retentionRun {
 	r := &retentionRun{modelGroup: newModelGroup(seed, 10+3*int(seed%2)), capacity: requesttable.DefaultCapacity}
 	r.flaw = flaw
-	r.faultRate = []float64{0.02, 0.1, 0.2}[r.random.IntN(3)]
+	r.faultRate = []float64{0.02, 0.1, 0.2, 0.4}[r.random.IntN(4)]
 	r.allowsRelease7 = r.random.IntN(4) == 0
 	r.capacity.EntryCount = 1 + r.random.IntN(8)
 	r.capacity.ChunkRequestCount = 1 + r.random.IntN(6)
@@ -135,6 +135,9 @@ func (r *retentionRun) sendCopy(index int) (Result, error) {
 
 // checkEffects returns the number of requests that have applied again after their retention.
 func (r *retentionRun) checkEffects() (repetitionCount int, err error) {
+	if r.hasLostChunk {
+		return 0, errors.New("a chosen table names a chunk that was replaced")
+	}
 	lastTimes := map[uint16]time.Duration{}
 	for attempt := range slices.Chunk(r.chosen.Value, modelAttemptBytes) {
 		index := binary.BigEndian.Uint16(attempt)

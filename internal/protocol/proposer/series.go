@@ -74,6 +74,7 @@ func (c *call) continueSeries(prepared register.PrepareResult, own *proposal, ch
 	c.series.addMembers(own.members)
 	for startedAt := c.env.Now(); chosen.KeepsTurn; {
 		prepared.Base.Version, prepared.Base.Value, prepared.Base.Table = chosen.Version, chosen.Value, chosen.Table
+		prepared.IsBaseStable = true
 		next, isReady := c.buildNextBatch(&prepared)
 		if !isReady {
 			return
@@ -105,10 +106,11 @@ func (c *call) buildNextBatch(prepared *register.PrepareResult) (next register.S
 	if err != nil || p.effect.Stored == nil {
 		return next, false
 	}
-	if c.storeChunk(prepared, &table, len(members)) != nil {
+	if c.storeChunk(prepared, &table) != nil {
 		return next, false
 	}
 	c.advanceSerial(&table, base)
+	c.sealChunk(&table, p, len(members))
 	addMemberEntries(&table, members, p.etag)
 	c.pruneTable(&table)
 	table.LastConditional = p.etag.Position()

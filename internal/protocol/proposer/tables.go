@@ -45,21 +45,28 @@ func (c *call) advanceSerial(table *requesttable.Table, base register.ReadResult
 	})
 }
 
-// storeChunk moves requests from table to a chunk, if it has enough of them. A refusal leaves table as it is.
-func (c *call) storeChunk(prepared *register.PrepareResult, table *requesttable.Table, batchCount int) error {
-	if prepared.Ballot == c.chunkBallot { // It may send no second version to the chunk's address.
-		return nil
-	}
-	chunk, remaining := table.NewChunk(c.request.Record, prepared.Ballot, batchCount, c.request.TableCapacity)
-	if chunk == nil || len(chunk.Value) > prepared.MaxStoredBytes {
+// storeChunk stores the sealed chunk of table, which is that of the base, if that is safe. A refusal leaves it in table.
+func (c *call) storeChunk(prepared *register.PrepareResult, table *requesttable.Table) error {
+	chunk := table.GetChunkToStore(c.request.Record, prepared.Ballot, prepared.Committed, prepared.IsBaseStable)
+	if chunk == nil || len(chunk.Value) > prepared.MaxStoredBytes || prepared.Ballot == c.failedChunkBallot {
 		return nil
 	}
 	stored, err := c.storeChunkVersion(chunk.ID, register.StoreOptions{Version: chunk.Version, Value: chunk.Value, IsNew: true})
-	c.chunkBallot = prepared.Ballot
 	if stored.IsStored {
-		*table = remaining
+		table.ReleaseChunk()
+	} else {
+		c.failedChunkBallot = prepared.Ballot
 	}
 	return err
+}
+
+// sealChunk precedes the addition of the entries of p.
+func (c *call) sealChunk(table *requesttable.Table, p *proposal, batchCount int) {
+	chosenAt := p.etag.Position()
+	if p.effect.Stored == nil { // The base has that position too.
+		chosenAt.Sequence++
+	}
+	table.SealChunk(batchCount, chosenAt, c.request.TableCapacity)
 }
 
 func (c *call) storeChunkVersion(id wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {

@@ -36,6 +36,11 @@ func (t *Table) NewChunkSearch(queries []wire.ChunkQuery) *ChunkSearch {
 // GetChunkResult returns the newest request in the chunks of t that matches query, or nil if none does.
 // isResolved is false if t has chunks, and no finished search has included query.
 func (t *Table) GetChunkResult(query wire.ChunkQuery) (match *Entry, isResolved bool) {
+	if t.sealed != nil {
+		if entry, isFound := t.sealed.content.findMatch(query); isFound {
+			return new(entry), true
+		}
+	}
 	match, isResolved = t.chunkResults[query]
 	return match, isResolved || len(t.Chains) == 0
 }

@@ -61,50 +61,90 @@ type Chunk struct {
 	Value   []byte
 }
 
-// NewChunk returns the chunk that the writer of ballot should store before it adds batchCount requests to t, or nil.
-// If a write quorum has that chunk, the writer replaces t with remaining.
+// sealedChunk is the next chunk, while the table itself still holds it.
 //
-// A chunk needs no Prepare of its own, because it has the ballot of its record. The writer of a lower ballot cannot
-// replace it, and the writer of a higher one uses the same address only if its base excludes this chunk.
-func (t *Table) NewChunk(record wire.RecordID, ballot wire.RecordBallot, batchCount int, capacity Capacity) (chunk *Chunk, remaining Table) {
-	chain, hasSpace := t.selectChain(capacity)
+// A later ballot can adopt a version that an earlier one has excluded. If the two named different chunks at one address,
+// one would replace the other. So a chunk is stored only once a chosen version has fixed its address and its bytes.
+type sealedChunk struct {
+	chain Chain // with the chunk
+	// chosenAt is a position that only the version that has sealed the chunk, or a descendant, reaches.
+	chosenAt wire.Position
+	value    []byte
+	content  Table // decoded from value
+}
+
+// SealChunk moves requests to the next chunk if t has enough of them. It precedes the addition of batchCount requests.
+// Only the new version and its descendants may reach the position chosenAt.
+func (t *Table) SealChunk(batchCount int, chosenAt wire.Position, capacity Capacity) {
 	// A chunk costs a round trip, and a table costs its size once for all requests of a version.
 	minCount := capacity.ChunkRequestCount
 	if len(t.Entries)+batchCount <= capacity.EntryCount {
 		minCount *= min(batchCount, maxChunkBatchCount)
 	}
-	isNamedByBase := t.expiredSlots&(1<<chain.Slot) != 0 // Other calls may still search that chain.
-	if t.IsFirstFormat || !hasSpace || isNamedByBase || len(t.Entries)+t.Evicted.countSlots() < minCount {
-		return nil, Table{}
+	if t.IsFirstFormat || t.sealed != nil || len(t.Entries)+t.Evicted.countSlots() < minCount {
+		return
 	}
+	chain, hasSpace := t.selectChain(capacity)
 	keptCount := min(MinEntryCount+keptBatchCount*(batchCount-1), capacity.EntryCount/4)
 	moved, remaining, movedCount := t.splitRequests(keptCount)
-	if movedCount < minCount {
-		return nil, Table{}
+	if !hasSpace || movedCount < minCount {
+		return
 	}
-	chunk = &Chunk{ID: GetChunkID(record, wire.ChunkAddress{Slot: chain.Slot, Index: chain.ChunkCount})}
-	chunk.Value = slices.Concat([]byte{chunkFormat}, chain.Digest[:], moved.Encode())
-	// The ETag rises with the ballot, as that of any other record does.
-	chunk.Version = wire.Version{
-		Counter: ballot.Term + 1, UnixNano: chunkUnixNano, Origin: ballot.Round, Sequence: ballot.Nonce>>1 | 1,
-		Digest: sha256.Sum256(chunk.Value), RecordBallot: ballot,
-	}
-	remaining.Chains = slices.Clone(t.Chains)
-	if chain.ChunkCount > 0 {
-		remaining.Chains = remaining.Chains[:len(t.Chains)-1]
-	}
-	chain.addChunk(chunk, &moved, movedCount)
-	remaining.Chains = append(remaining.Chains, chain)
-	remaining.chunkResults = nil
-	return chunk, remaining
+	value := slices.Concat([]byte{chunkFormat}, chain.Digest[:], moved.Encode())
+	chain.addChunk(value, &moved, movedCount)
+	*t = remaining
+	t.sealed = &sealedChunk{chain: chain, chosenAt: chosenAt, value: value, content: moved}
 }
 
-func (c *Chain) addChunk(chunk *Chunk, content *Table, requestCount int) {
+// GetChunkToStore returns the sealed chunk of t if the writer of ballot may store it, or nil. t is the table of that
+// ballot's base, and a version at the position committed is chosen. ReleaseChunk follows once a write quorum has the chunk.
+//
+// A chunk needs no Prepare of its own, because it has the ballot of its record. The writer of a lower ballot cannot
+// replace it, and that of a higher one stores the same bytes until a chosen version has dropped the chunk's chain.
+func (t *Table) GetChunkToStore(record wire.RecordID, ballot wire.RecordBallot, committed wire.Position, isBaseStable bool) *Chunk {
+	if t.sealed == nil || (!isBaseStable && committed.Less(t.sealed.chosenAt)) {
+		return nil
+	}
+	address := wire.ChunkAddress{Slot: t.sealed.chain.Slot, Index: t.sealed.chain.ChunkCount - 1}
+	// The ETag rises with the ballot, as that of any other record does.
+	version := wire.Version{
+		Counter: ballot.Term + 1, UnixNano: chunkUnixNano, Origin: ballot.Round, Sequence: ballot.Nonce>>1 | 1,
+		Digest: sha256.Sum256(t.sealed.value), RecordBallot: ballot,
+	}
+	return &Chunk{ID: GetChunkID(record, address), Version: version, Value: t.sealed.value}
+}
+
+// ReleaseChunk leaves only the digest of the sealed chunk in t.
+func (t *Table) ReleaseChunk() {
+	isReplaced := func(chain Chain) bool { return chain.Slot == t.sealed.chain.Slot }
+	t.Chains = append(slices.DeleteFunc(t.Chains, isReplaced), t.sealed.chain)
+	t.sealed = nil
+	t.chunkResults = nil
+}
+
+// ListRequests returns the requests that t holds itself, from about the oldest on. Those without an entry have no ETag.
+func (t *Table) ListRequests() (requests []Entry) {
+	if t.sealed != nil {
+		requests = t.sealed.content.ListRequests()
+	}
+	return slices.Concat(requests, t.Evicted.ListEntries(), t.Entries)
+}
+
+// countSlots returns the encoded size of the evicted requests and the sealed chunk, in IDs.
+func (t *Table) countSlots() int {
+	if t.sealed != nil {
+		return t.Evicted.countSlots() + len(t.sealed.value)/idBytes
+	}
+	return t.Evicted.countSlots()
+}
+
+func (c *Chain) addChunk(value []byte, content *Table, requestCount int) {
 	if c.ChunkCount == 0 {
 		c.FirstSerial = content.Serial
 	}
 	c.ChunkCount++
-	c.Digest = wire.ChunkDigest(chunk.Version.Digest[:])
+	digest := sha256.Sum256(value)
+	c.Digest = wire.ChunkDigest(digest[:])
 	c.RequestCount += requestCount
 	c.LastSerial = max(c.LastSerial, content.Serial)
 	for index := range content.Entries {
@@ -166,7 +206,7 @@ func decodeChunk(value []byte) (content Table, previous wire.ChunkDigest, isVali
 	if len(value) <= len(previous) || value[0] != chunkFormat {
 		return Table{}, previous, false
 	}
-	content, err := Decode(value[1+len(previous):])
+	content, err := decodeTable(value[1+len(previous):], false)
 	return content, wire.ChunkDigest(value[1:]), err == nil
 }
 
@@ -234,4 +274,12 @@ func (t *Table) AdoptChains(stable []Chain, others []Table) {
 		chain.LastSerial = t.Serial
 		t.Chains = append(t.Chains, chain)
 	}
+}
+
+// listChains includes the chain that the sealed chunk will end.
+func (t *Table) listChains() []Chain {
+	if t.sealed != nil {
+		return append(slices.Clip(t.Chains), t.sealed.chain)
+	}
+	return t.Chains
 }

@@ -40,7 +40,7 @@ const (
 // Encode returns the stored form of t, which is empty for the zero Table.
 func (t *Table) Encode() []byte {
 	hasPositions := t.Horizon != wire.Position{} || t.LastConditional != wire.Position{}
-	if len(t.Entries)+len(t.Evicted)+len(t.Chains) == 0 && !hasPositions {
+	if len(t.Entries)+len(t.Evicted)+len(t.listChains()) == 0 && !hasPositions {
 		return nil
 	}
 	encoded := make([]byte, 0, t.estimateEncodedBytes())
@@ -50,7 +50,7 @@ func (t *Table) Encode() []byte {
 		encoded = appendEvicted(encoded, t.listGroupsWithStamp())
 	} else {
 		encoded = appendUvarints(append(encoded, secondFormat), t.Serial, t.Serial-t.ExpiredSerial)
-		encoded = t.appendChains(t.appendPositions(encoded))
+		encoded = t.appendSealedChunk(t.appendChains(t.appendPositions(encoded)))
 		encoded = appendEvicted(encoded, t.Evicted)
 		previous.Serial = t.Serial
 	}
@@ -77,13 +77,25 @@ func (t *Table) appendPositions(encoded []byte) []byte {
 
 func (t *Table) appendChains(encoded []byte) []byte {
 	encoded = binary.AppendUvarint(encoded, uint64(len(t.Chains)))
-	for _, chain := range t.Chains {
-		encoded = appendUvarints(encoded, uint64(chain.Slot), uint64(chain.ChunkCount), uint64(chain.RequestCount))
-		encoded = appendUvarints(encoded, t.Serial-chain.FirstSerial, t.Serial-chain.LastSerial)
-		encoded = appendUvarints(encoded, chain.Position.Counter, chain.Position.Sequence)
-		encoded = append(encoded, chain.Digest[:]...)
+	for index := range t.Chains {
+		encoded = t.appendChain(encoded, &t.Chains[index])
 	}
 	return encoded
+}
+
+func (t *Table) appendChain(encoded []byte, chain *Chain) []byte {
+	encoded = appendUvarints(encoded, uint64(chain.Slot), uint64(chain.ChunkCount), uint64(chain.RequestCount))
+	encoded = appendUvarints(encoded, t.Serial-chain.FirstSerial, t.Serial-chain.LastSerial)
+	encoded = appendUvarints(encoded, chain.Position.Counter, chain.Position.Sequence)
+	return append(encoded, chain.Digest[:]...)
+}
+
+func (t *Table) appendSealedChunk(encoded []byte) []byte {
+	if t.sealed == nil {
+		return append(encoded, 0)
+	}
+	encoded = append(binary.AppendUvarint(encoded, uint64(len(t.sealed.value))), t.sealed.value...)
+	return appendUvarints(t.appendChain(encoded, &t.sealed.chain), t.sealed.chosenAt.Counter, t.sealed.chosenAt.Sequence)
 }
 
 func appendEvicted(encoded []byte, evicted EvictedRequests) []byte {
@@ -149,7 +161,9 @@ func MayContainID(encoded []byte, id uint64) bool {
 }
 
 // Decode is the inverse of Encode. The result refers to encoded, but never modifies it.
-func Decode(encoded []byte) (Table, error) {
+func Decode(encoded []byte) (Table, error) { return decodeTable(encoded, true) }
+
+func decodeTable(encoded []byte, mayHaveSealedChunk bool) (Table, error) {
 	var table Table
 	if len(encoded) == 0 {
 		return table, nil
@@ -160,6 +174,7 @@ func Decode(encoded []byte) (Table, error) {
 		d.readPositions(&table)
 	case secondFormat:
 		d.readSecondHeader(&table)
+		d.readSealedChunk(&table, mayHaveSealedChunk)
 	default:
 		return Table{}, fmt.Errorf("%w: format number is %d, expected at most %d", ErrMalformed, encoded[0], secondFormat)
 	}
@@ -210,17 +225,39 @@ func (d *decoder) readSecondHeader(table *Table) {
 	table.ExpiredSerial = table.Serial - d.readUvarint()
 	d.readPositions(table)
 	for range d.readNumber(wire.MaxChainCount) {
-		var chain Chain
-		chain.Slot = uint8(d.readNumber(wire.MaxChainCount - 1))
-		chain.ChunkCount = uint16(d.readNumber(wire.MaxChainChunkCount))
-		chain.RequestCount = d.readNumber(math.MaxInt32)
-		chain.FirstSerial = table.Serial - d.readUvarint()
-		chain.LastSerial = table.Serial - d.readUvarint()
-		chain.Position.Counter = d.readUvarint()
-		chain.Position.Sequence = d.readUvarint()
-		copy(chain.Digest[:], d.readBytes(uint64(len(chain.Digest))))
-		table.Chains = append(table.Chains, chain)
+		table.Chains = append(table.Chains, d.readChain(table.Serial))
 	}
+}
+
+func (d *decoder) readChain(tableSerial uint64) (chain Chain) {
+	chain.Slot = uint8(d.readNumber(wire.MaxChainCount - 1))
+	chain.ChunkCount = uint16(d.readNumber(wire.MaxChainChunkCount))
+	chain.RequestCount = d.readNumber(math.MaxInt32)
+	chain.FirstSerial = tableSerial - d.readUvarint()
+	chain.LastSerial = tableSerial - d.readUvarint()
+	chain.Position.Counter = d.readUvarint()
+	chain.Position.Sequence = d.readUvarint()
+	copy(chain.Digest[:], d.readBytes(uint64(len(chain.Digest))))
+	return chain
+}
+
+func (d *decoder) readSealedChunk(table *Table, isAllowed bool) {
+	valueBytes := d.readUvarint()
+	if valueBytes == 0 {
+		return
+	}
+	sealed := &sealedChunk{value: d.readBytes(valueBytes)}
+	sealed.chain = d.readChain(table.Serial)
+	sealed.chosenAt.Counter = d.readUvarint()
+	sealed.chosenAt.Sequence = d.readUvarint()
+	isValid := isAllowed && sealed.chain.ChunkCount > 0
+	if isValid {
+		sealed.content, _, isValid = decodeChunk(sealed.value)
+	}
+	if !isValid {
+		d.recordFailure()
+	}
+	table.sealed = sealed
 }
 
 // readNumber fails if the number exceeds maxNumber.

@@ -39,10 +39,13 @@ func (t *Table) ExpireRequests(heldSerial uint64) {
 		isExpired := t.isExpired(chain.LastSerial)
 		if isExpired {
 			t.RaiseHorizon(chain.Position)
-			t.expiredSlots |= 1 << chain.Slot
 		}
 		return isExpired
 	})
+	if t.sealed != nil && t.isExpired(t.sealed.chain.LastSerial) {
+		t.RaiseHorizon(t.sealed.chain.Position)
+		t.sealed = nil
+	}
 	if t.IsFirstFormat {
 		t.markExpiredEntries()
 	}
@@ -60,7 +63,7 @@ func (t *Table) findHighestSerial() (highest uint64) {
 	for _, group := range t.Evicted {
 		highest = max(highest, group.serial)
 	}
-	for _, chain := range t.Chains {
+	for _, chain := range t.listChains() {
 		highest = max(highest, chain.LastSerial)
 	}
 	return highest

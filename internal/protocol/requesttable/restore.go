@@ -43,7 +43,7 @@ func (t *Table) ListBackupChunks(record wire.RecordID) (ids []wire.RecordID) {
 }
 
 func (t *Table) fitsBackup() bool {
-	count := t.Evicted.countSlots()
+	count := t.countSlots()
 	for _, chain := range t.Chains {
 		count += chain.RequestCount
 	}
@@ -62,15 +62,15 @@ func (t *Table) ListBackupRequests(record wire.RecordID, chunks map[wire.RecordI
 	isComplete := t.fitsBackup()
 	for index := 0; index < len(t.Chains) && isComplete; index++ {
 		isComplete, _ = VisitChunks(record, t.Chains[index].ChunkChain, readChunk, func(chunk *Table) {
-			addEntries(append(chunk.Evicted.ListEntries(), chunk.Entries...))
+			addEntries(chunk.ListRequests())
 		})
 	}
 	if !isComplete {
 		addEntries([]Entry{{ID: wildcardID}})
 	}
-	addEntries(t.Evicted.ListEntries())
-	isIdle := len(requests) == 0 && !slices.ContainsFunc(t.Entries, func(entry Entry) bool { return t.needsRetention(&entry) })
-	addEntries(t.Entries)
+	held := t.ListRequests()
+	isIdle := len(requests) == 0 && !slices.ContainsFunc(held, func(entry Entry) bool { return t.needsRetention(&entry) })
+	addEntries(held)
 	if len(requests) == 0 {
 		return nil
 	}
@@ -125,5 +125,9 @@ func (t *Table) AddUnknownRequests(requests []Request, etag wire.Version, maxEnt
 	// The record's own entries stay last, so that the restored ones do not displace them.
 	t.Entries = append(added, t.Entries...)
 	t.Evicted.MergeEntries(evicted, t.Serial)
+	if len(evicted) > 0 && t.countSlots() > MaxRetainedCount { // The sealed chunk has taken the space.
+		t.Evicted = nil
+		t.Evicted.AddWildcard(t.Serial)
+	}
 	return len(added)+len(evicted) > 0
 }

@@ -97,7 +97,7 @@ type Table struct {
 	// IsFirstFormat means that programs of release 0.7.0 can read the table (first_format.go).
 	IsFirstFormat bool
 
-	expiredSlots uint64                     // has a bit for each chain that the stored table still names
+	sealed       *sealedChunk               // or nil
 	stamp        requestGroup               // see stampOutcome
 	chunkResults map[wire.ChunkQuery]*Entry // nil for a query that no chunk matches
 }
@@ -132,7 +132,7 @@ func (t *Table) CountFreeRequests(capacity Capacity) int {
 	if _, hasSpace := t.selectChain(capacity); !hasSpace {
 		return 0
 	}
-	count := t.Evicted.countSlots()
+	count := t.countSlots()
 	for index := range t.Entries {
 		if t.needsRetention(&t.Entries[index]) {
 			count++

@@ -92,7 +92,7 @@ func TestSecondFormatIsUnchanged(t *testing.T) {
 	chunks := wire.ChunkChain{Slot: 3, ChunkCount: 4, Digest: wire.ChunkDigest{0xdd}}
 	table.Chains = []Chain{{chunks, 5, 3, 8, wire.Position{Counter: 1, Sequence: 1}}}
 	table.Evicted.AddWildcard(7)
-	const expected = "020907" + "010000000000" + "01" + "03040506010101" + "dd000000000000000000000000000000" +
+	const expected = "020907" + "010000000000" + "01" + "03040506010101" + "dd000000000000000000000000000000" + "00" +
 		"01" + "0703010000000000000000" + "00000000000000010f020100000000000000000100000000000000000100000000000000"
 	if actual := hex.EncodeToString(table.Encode()); actual != expected {
 		t.Errorf("encoding is %s, expected %s", actual, expected)

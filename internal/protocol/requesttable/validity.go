@@ -28,7 +28,7 @@ func (t *Table) exceedsPosition(position wire.Position) bool {
 			return true
 		}
 	}
-	hasHigherChain := slices.ContainsFunc(t.Chains, func(chain Chain) bool { return position.Less(chain.Position) })
+	hasHigherChain := slices.ContainsFunc(t.listChains(), func(chain Chain) bool { return position.Less(chain.Position) })
 	return hasHigherChain || position.Less(t.Horizon) || position.Less(t.RefusalHorizon)
 }
 
