@@ -22,3 +22,8 @@ given name from a twin, but the writer knows.
 - A false declaration, and a client of an earlier release, pass the guard. Import's comparison and the
   [departures](departures.md) therefore remain.
 - Import writes into a closed chart until its patients are moved. Clients read none of that.
+
+## Evidence
+
+`TestNoUndeclaredWriteGivesAChartAnotherPerson` reads each accepted value with a lenient parser. It showed that a
+`Patient` in invalid JSON could follow a deletion. It models one record, without imports or restores.

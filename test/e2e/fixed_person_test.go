@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore"
 )
@@ -122,4 +126,41 @@ func (c commandLine) putCorrection(key, value string) {
 	if result := c.run(strings.NewReader(value), "put", "--correction", key); result.exitCode != 0 {
 		c.t.Fatalf("put --correction has exit code %d: %s", result.exitCode, result.stderr)
 	}
+}
+
+// A hot record's writers apply each other's patches in batches. Neither the guard nor an erasure may be lost there.
+func TestHotPatientKeepsItsPersonUntilItIsErased(t *testing.T) {
+	c, _ := startArchivedCluster(t)
+	const key, writerCount = "Patient/1/Patient", 24
+	c.cli.putValue(key, `{"resourceType":"Bundle","entry":[{"resource":{"resourceType":"Patient","id":"1","gender":"female"}}]}`)
+	var writers sync.WaitGroup
+	var appliedCount, refusedCount atomic.Int64
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer writers.Wait()
+	defer cancel()
+	for index := range writerCount {
+		writers.Go(func() {
+			for round := index; ctx.Err() == nil; round++ {
+				member := []string{"language", "gender"}[round%2]
+				_, err := c.client.Patch(ctx, key, []byte(formatPatientPatch(member, `"other"`)))
+				switch {
+				case errors.Is(err, maskstore.ErrErased):
+					return
+				case errors.Is(err, maskstore.ErrPersonChange) && member == "gender":
+					refusedCount.Add(1)
+				case err == nil && member == "language":
+					appliedCount.Add(1)
+				case !errors.Is(err, maskstore.ErrUnavailable) && !errors.Is(err, maskstore.ErrOutcomeUnknown):
+					t.Errorf("the patch of %s returned %v", member, err)
+					return
+				}
+			}
+		})
+	}
+	waitUntil(t, "patches are applied and refused", func() bool { return min(appliedCount.Load(), refusedCount.Load()) > 4*writerCount })
+	requireSubstrings(t, c.cli.requireExit(0, "get", key).stdout, `"gender":"female"`)
+	c.cli.requireExit(0, "erase", "--patient", "1", "--yes")
+	writers.Wait()
+	requireNoError(t, ctx.Err())
+	c.cli.requireExit(3, "get", key)
 }

@@ -50,7 +50,7 @@ func keepsPerson(current records.Record, next envelope.Plaintext) bool {
 	known, _ := listPersons(current.Value)
 	persons, isJSON := listPersons(next.Value)
 	if !isJSON && len(next.Value) > 0 { // A more lenient parser may find anybody in it.
-		return len(known) == 0
+		return bytes.Equal(next.Value, current.Value) || len(known) == 0 && !bytes.Contains(next.Value, []byte("Patient"))
 	}
 	return !slices.ContainsFunc(persons, func(person string) bool { return !slices.Contains(known, person) })
 }
