@@ -6,7 +6,7 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// Freshness is what GetLastKnown knows about the age of a value: IsCurrent, ConfirmingServers, DisputingServers and WrittenAfter.
+// Freshness is what GetLastKnown knows about the age of a value: IsCurrent, ConfirmingServers, DisputingServers and WrittenAt.
 type Freshness = records.Freshness
 
 // LastKnownRecord is the result of GetLastKnown. It has no Version, because no write may be based on it.

@@ -28,13 +28,15 @@ func activateNewKey(t *testing.T, cluster *devcluster.Cluster) {
 func TestGetLastKnown(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Options{PartitionCount: 16})
 	client, links := openBehind(t, cluster, network.Options{})
-	startedAt := time.Now()
+	startedAt := time.Now().Truncate(time.Second)
 	values := map[string][]byte{"small": []byte("penicillin"), "empty": {}, "large": make([]byte, 1<<20)}
 	rand.Read(values["large"]) // It must not compress.
 	for key, value := range values {
 		must(client.Put(t.Context(), key, []byte("replaced")))
 		must(client.Put(t.Context(), key, value))
 	}
+	values["edited"] = []byte("latex")
+	must(client.PutIf(t.Context(), "edited", maskstore.Version{}, values["edited"]))
 	must(client.Put(t.Context(), "deleted", []byte("deleted")))
 	must(client.Delete(t.Context(), "deleted"))
 	// waitForServers returns once every reachable server has committed the last writes.
@@ -49,7 +51,7 @@ func TestGetLastKnown(t *testing.T) {
 			}
 		}
 	}
-	if record := waitForServers("small", 5); !record.IsCurrent || record.WrittenAfter.Before(startedAt) || record.Writer == "" {
+	if record := waitForServers("small", 5); !record.IsCurrent || record.WrittenAt.Before(startedAt) || record.Writer == "" {
 		t.Errorf("a healthy cluster returned %+v, expected a current value with its writer and time", record)
 	}
 	cutServers := func(remainingCount int) {
@@ -64,8 +66,8 @@ func TestGetLastKnown(t *testing.T) {
 		t.Errorf("GetLastKnown under an outdated map returned %v", err)
 	}
 	for key := range values {
-		if record := waitForServers(key, 3); record.IsCurrent || record.ConfirmingServers != 3 {
-			t.Errorf("three servers returned %q with %+v, expected three confirmations and no proof", key, record.Freshness)
+		if record := waitForServers(key, 3); record.IsCurrent || record.ConfirmingServers != 3 || record.WrittenAt.Before(startedAt) {
+			t.Errorf("three servers returned %q with %+v, expected three confirmations, no proof and a time", key, record.Freshness)
 		}
 	}
 	for _, key := range []string{"deleted", "absent"} {

@@ -12,7 +12,7 @@ With a third of the sites down, 7% of the groups have fewer than five members, a
 | Which version? | The highest that b+1 members have committed | One that b+1 members hold. It covers a lost Commit too, but may be a failed write that never becomes the record's value. |
 | Can a program use it by mistake? | It has its own call, result type, route and permission, and no version | A fallback in `Get`, or a flag on it |
 | An absent record | Always unavailable | "Not found" if x members prove it. That is correct, but a caller would then need a branch that shows "no allergies" during an outage. |
-| The age | The counts of members, and the time in the version | The time of the last write, which the first design promised. An edit keeps the time of the version that it replaces, so only a lower bound exists. |
+| The age | The counts of members, and the time of the write. An edit now stores that time in 9 bytes of its envelope, which release 0.7.0 ignores. | The time in the version, which was the first implementation. An edit keeps its base's time, so a record that a conditional write had created showed 1970. |
 | Where? | Beside the engine, with single requests | A mode of `register.Read`. It would share plans and hedging, but put branches for a stale result into the code that must never return one. |
 
 The members' replies do not state the size of a committed version that has a pending successor. So the read first asks for a small value, and reserves 4 MiB only if none arrives.

@@ -93,8 +93,12 @@ func getLastKnownValue(ctx context.Context, command *cobra.Command, client *mask
 	if record.IsCurrent {
 		verdict = "The value is current."
 	}
-	command.PrintErrf("%s It was written at or after %s. %d servers have no later value, and %d claim one.\n",
-		verdict, record.WrittenAfter.Format(time.RFC3339), record.ConfirmingServers, record.DisputingServers)
+	timeText := "an unknown time"
+	if !record.WrittenAt.IsZero() {
+		timeText = record.WrittenAt.Format(time.RFC3339)
+	}
+	command.PrintErrf("%s It was written at %s. %d servers have no later value, and %d claim one.\n",
+		verdict, timeText, record.ConfirmingServers, record.DisputingServers)
 	return record.Value, err
 }
 

@@ -25,7 +25,9 @@ func setFreshnessHeaders(header http.Header, freshness records.Freshness) {
 		verdict = "current"
 	}
 	header.Set("Maskstore-Freshness", verdict)
-	header.Set("Maskstore-Written-After", freshness.WrittenAfter.Format(time.RFC3339))
+	if !freshness.WrittenAt.IsZero() {
+		header.Set("Maskstore-Written-At", freshness.WrittenAt.Format(time.RFC3339))
+	}
 	header.Set("Maskstore-Confirming-Servers", strconv.Itoa(freshness.ConfirmingServers))
 	header.Set("Maskstore-Disputing-Servers", strconv.Itoa(freshness.DisputingServers))
 }

@@ -22,7 +22,7 @@ func (s *memoryStore) ReadLastKnown(
 	if errors.Is(err, maskstore.ErrNotFound) {
 		err = coordinator.ErrNoLastKnownValue
 	}
-	freshness := records.Freshness{ConfirmingServers: 3, DisputingServers: 1, WrittenAfter: time.Unix(60, 0).UTC()}
+	freshness := records.Freshness{ConfirmingServers: 3, DisputingServers: 1, WrittenAt: time.Unix(60, 0).UTC()}
 	return records.Record{Version: record.Version, Plaintext: envelope.Plaintext{Value: record.Value}}, freshness, err
 }
 
@@ -35,7 +35,7 @@ func TestLastKnownStatesItsAgeAndNeedsItsOwnPermission(t *testing.T) {
 		t.Fatalf("the response is %d %s, expected the value", response.Code, response.Body)
 	}
 	for name, expected := range map[string]string{
-		"Maskstore-Freshness": "may-be-stale", "Maskstore-Written-After": "1970-01-01T00:01:00Z",
+		"Maskstore-Freshness": "may-be-stale", "Maskstore-Written-At": "1970-01-01T00:01:00Z",
 		"Maskstore-Confirming-Servers": "3", "Maskstore-Disputing-Servers": "1", "ETag": "",
 	} {
 		if actual := response.Header().Get(name); actual != expected {

@@ -388,8 +388,8 @@ paths:
           headers:
             Maskstore-Freshness:
               schema: {type: string, enum: [current, may-be-stale]}
-            Maskstore-Written-After:
-              description: The time of the record's creation or its last unconditional write.
+            Maskstore-Written-At:
+              description: When the value was written, on the writer's clock. It is absent if that is unknown.
               schema: {type: string, format: date-time}
             Maskstore-Confirming-Servers:
               description: The number of servers that have no later value.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -50,27 +51,33 @@ func parseAuthor(text string) (author Author) {
 // attribution is the content of an envelope's extension:
 //
 //	format (1) | base (8) | has omitted authors (1) | for each author: length (1), client, length (1), actor
+//
+// An edit adds editTimeMarker (1) and its Unix time in seconds (8), because its version has no time of its own.
+// Release 0.7.0 takes the marker for the length of a truncated author, and ignores the rest.
 type attribution struct {
 	// base is the start of the digest of the version that the writer has replaced, or 0 if it saw none.
 	base              uint64
 	authors           []Author
 	hasOmittedAuthors bool
+	editedAt          time.Time // zero unless the extension has it
 }
 
 const (
 	attributionFormat      = 1
 	attributionHeaderBytes = 10
+	editTimeMarker         = 0xff
+	editTimeBytes          = 1 + 8
 )
 
 func getDigestPrefix(version wire.Version) uint64 { return binary.BigEndian.Uint64(version.Digest[:]) }
 
 // encodeAttribution returns the extension of plaintext, or nil if that would add nothing to its Writer.
-// It omits the authors that do not fit beside a value of nearly the maximum size.
-func encodeAttribution(plaintext envelope.Plaintext, base uint64, authors []Author) []byte {
+// It omits the authors and the time if they do not fit beside a value of nearly the maximum size.
+func encodeAttribution(plaintext envelope.Plaintext, base uint64, authors []Author, editedAt time.Time) []byte {
 	if slices.Equal(authors, []Author{{Client: plaintext.Writer}}) {
 		authors = nil
 	}
-	if base == 0 && len(authors) == 0 {
+	if base == 0 && len(authors) == 0 && editedAt.IsZero() {
 		return nil
 	}
 	plaintext.Extension = make([]byte, attributionHeaderBytes)
@@ -84,6 +91,9 @@ func encodeAttribution(plaintext envelope.Plaintext, base uint64, authors []Auth
 		encoded = append(append(encoded, byte(len(author.Client))), author.Client...)
 		encoded = append(append(encoded, byte(len(author.Actor))), author.Actor...)
 	}
+	if !editedAt.IsZero() && len(encoded)+editTimeBytes <= maxBytes {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, editTimeMarker), uint64(editedAt.Unix()))
+	}
 	return encoded
 }
 
@@ -94,8 +104,12 @@ func decodeAttribution(plaintext envelope.Plaintext) (decoded attribution) {
 	if input.ReadUint8(&format) && format == attributionFormat && input.ReadUint64(&decoded.base) && input.ReadUint8(&omissionFlag) {
 		decoded.hasOmittedAuthors = omissionFlag != 0
 		var client, actor cryptobyte.String
-		for input.ReadUint8LengthPrefixed(&client) && input.ReadUint8LengthPrefixed(&actor) {
+		hasOnlyTime := func() bool { return len(input) == editTimeBytes && input[0] == editTimeMarker }
+		for !hasOnlyTime() && input.ReadUint8LengthPrefixed(&client) && input.ReadUint8LengthPrefixed(&actor) {
 			decoded.authors = append(decoded.authors, Author{string(client), string(actor)})
+		}
+		if hasOnlyTime() {
+			decoded.editedAt = time.Unix(int64(binary.BigEndian.Uint64(input[1:])), 0)
 		}
 	}
 	if len(decoded.authors) == 0 {

@@ -15,9 +15,8 @@ type Freshness struct {
 	IsCurrent bool
 	// ConfirmingServers of the record's group have no later value, and DisputingServers claim one. Up to b may lie.
 	ConfirmingServers, DisputingServers int
-	// WrittenAfter is the time, on the writer's clock, of the record's creation or its last unconditional write.
-	// The value is that of this write or of a later edit.
-	WrittenAfter time.Time
+	// WrittenAt is when the value was written, on the writer's clock. It is zero for an edit by an earlier release than 0.8.0.
+	WrittenAt time.Time
 }
 
 // ReadLastKnown returns a value that the record has once had.
@@ -42,6 +41,13 @@ func (s *Store) ReadLastKnown(ctx context.Context, key string, limit *MemoryLimi
 		IsCurrent:         found.IsCurrent,
 		ConfirmingServers: found.ConfirmingCount,
 		DisputingServers:  found.DisputingCount,
-		WrittenAfter:      time.Unix(0, found.Version.UnixNano).UTC(),
+		WrittenAt:         record.getWriteTime().UTC(),
 	}, nil
+}
+
+func (r Record) getWriteTime() time.Time {
+	if r.Version.Sequence == 0 && r.Version.UnixNano > 0 {
+		return time.Unix(0, r.Version.UnixNano)
+	}
+	return decodeAttribution(r.Plaintext).editedAt
 }

@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"errors"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -136,7 +137,11 @@ func (w *write) sealValue(version, base wire.Version, next envelope.Plaintext, a
 	if !base.ETag().Less(version) { // The write has been replaced by base.
 		base = wire.Version{}
 	}
-	next.Extension = encodeAttribution(next, getDigestPrefix(base), authors)
+	var editedAt time.Time
+	if version.Sequence > 0 {
+		editedAt = time.Now()
+	}
+	next.Extension = encodeAttribution(next, getDigestPrefix(base), authors, editedAt)
 	stored, err = w.env.store.sealValue(w.env.ctx, w.id, version, next)
 	return stored, err
 }
