@@ -49,6 +49,14 @@ func testReleasedRecordsTokensAndHistoryOpenWhole(t *testing.T, r release) {
 			t.Errorf("the token %q reads %q, expected access: %t", name, body, isAccepted)
 		}
 	}
+	for _, listing := range []struct{ command, row string }{{"audit", `admin +read +edited`}, {"changes", `gateway +write +edited`}} {
+		// The time before the archive's first start is a gap, so the command fails.
+		clientID, _, _ := strings.Cut(listing.row, " ")
+		output, _ := f.newCommand(listing.command, "--client", clientID, "--since", "2020-01-01T00:00:00Z").Output()
+		if !regexp.MustCompile(listing.row).Match(output) {
+			t.Errorf("%s printed %q, expected the released row %q", listing.command, output, listing.row)
+		}
+	}
 	f.requireOutput("first", "get", "edited", "--version", readText(t, root, "versions", "first"))
 	if output, err := f.newCommand("get", "erased", "--version", readText(t, root, "versions", "erased")).Output(); err == nil {
 		t.Errorf("the erased version reads as %q", output)

@@ -114,9 +114,7 @@ func TestConsumerOfTheFeedEndsEqualToTheCluster(t *testing.T) {
 	}
 	f := historyFixture{T: t, cluster: cluster}
 	f.client = f.openClient()
-	waitUntil(t, "every archive covers the present", func() bool {
-		return commandLine{t, cluster.AdminConfigPath()}.run(nil, "audit", "--client", "client", "--since", "3s").exitCode == 0
-	})
+	f.waitUntilEveryArchiveCovers()
 	consumer := f.newConsumer()
 
 	f.writeDuring("a", func() {

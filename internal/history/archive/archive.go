@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	mathrand "math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,8 @@ type Archive struct {
 
 	shards      [shardCount]shard
 	openReports openReports
+	// countingSlots has an element for each page that is being counted. More pages than cores would only contend.
+	countingSlots chan struct{}
 
 	freeBytes            atomic.Uint64
 	lostValueCount       atomic.Int64
@@ -117,8 +120,8 @@ func openArchive(ctx context.Context, network Network, options Options, health *
 		startedAt: now, instanceID: rand.Text(), health: health, clock: serverTime,
 		options: options, network: network, database: db, fetches: make(chan confirmation, maxQueuedFetchCount),
 		coverage: newCoverage(stored, clusterMap, now), changeLogID: mathrand.Uint64() | 1,
-		openFetchCounts: map[time.Time]int{},
-		fetchCount:      map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
+		openFetchCounts: map[time.Time]int{}, countingSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		fetchCount: map[wire.RecordID]int{}, valueAddedAt: map[wire.RecordID]time.Time{},
 		fetchDelays: fetchDelays{delays: map[string]fetchDelay{}, openCounts: map[string]int{}},
 	}
 	for index := range a.shards {

@@ -40,6 +40,8 @@ const (
 	versionKeyBytes = 1 + len(wire.RecordID{}) + etagBytes
 
 	memTableBytes = 64 << 20
+	// maxMemTableCount lets the vote go on while the disk stalls for several seconds.
+	maxMemTableCount = 4
 
 	// maxPageBytes ends a page once its values have this size.
 	maxPageBytes = 1 << 20
@@ -70,7 +72,8 @@ func openDatabase(
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6, // Pebble raises the format of an earlier directory.
 		DisableWAL:         true, Logger: pebbleLogger{health}, EventListener: health.newEventListener(),
-		MemTableSize: memTableBytes, CacheSize: 3 * memTableBytes, // Two memtables count as part of the cache.
+		MemTableSize: memTableBytes, MemTableStopWritesThreshold: maxMemTableCount,
+		CacheSize: (maxMemTableCount + 1) * memTableBytes, // The memtables count as part of the cache.
 	}
 	// Writes far outnumber reads, and neither ciphertext nor hashes compress.
 	options.L0CompactionThreshold = 16

@@ -22,7 +22,8 @@ const (
 )
 
 func (a *Archive) followJournal(ctx context.Context, serverID string) {
-	for delay := time.Duration(0); clock.Sleep(ctx, delay); {
+	// The random start spreads the pages over the interval, so that few wait for a core and leave its cache.
+	for delay := rand.N(pollInterval); clock.Sleep(ctx, delay); {
 		delay = pollInterval
 		if hasMore := a.readJournal(ctx, serverID); hasMore {
 			delay = minPollInterval
@@ -131,6 +132,8 @@ func (a *Archive) countPage(serverID string, page *wire.JournalPage, requestedAt
 
 // countEntries locks each shard once, in an order that differs among concurrent calls.
 func (a *Archive) countEntries(origin *pageOrigin, entries []wire.JournalEntry, ranges wire.RecordRanges) error {
+	a.countingSlots <- struct{}{}
+	defer func() { <-a.countingSlots }()
 	var entriesByShard [shardCount][]shardEntry
 	for index := range entries {
 		if entry := &entries[index]; ranges.Contains(entry.Record.GetRange()) {

@@ -16,7 +16,7 @@ import (
 	"pickett.example/maskstore/internal/util/clock"
 )
 
-// Run these benchmarks with -benchtime 1x. Each fails if it misses its target.
+// Run these benchmarks with -benchtime 1x. Each fails if it misses its target. TMPDIR selects the archives' disk.
 
 var loadTime = flag.Duration("archive.load-time", time.Minute, "duration of the load of BenchmarkFollow")
 
@@ -115,7 +115,7 @@ func (c *emulatedCluster) checkValues(b *testing.B, archives []runningArchive, e
 
 // BenchmarkFollow needs four cores for one archive, and sixteen for eight. Its CPU time includes the emulation's.
 func BenchmarkFollow(b *testing.B) {
-	for _, test := range []struct{ archiveCount, rate int }{{1, 25_000}, {1, 100_000}, {8, 25_000}, {8, 200_000}} {
+	for _, test := range []struct{ archiveCount, rate int }{{1, 25_000}, {1, 100_000}, {8, 40_000}, {8, 200_000}} {
 		b.Run(fmt.Sprintf("archives=%d/rate=%d", test.archiveCount, test.rate), func(b *testing.B) {
 			c := newEmulatedCluster(b, float64(test.rate), *loadTime)
 			archives := c.startArchives(b, test.archiveCount)

@@ -69,3 +69,13 @@ func TestUnarchivedVersionsExpireAboveTheDiskLimit(t *testing.T) {
 	}
 	f.retention.diskBytes = 0
 }
+
+func TestErasedRecordServesNoRetainedVersion(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	version := wire.Version{Counter: 1}
+	f.retention.addVersion(0, wire.RecordID{}, heldVersion{storedVersion: storedVersion{version: version}})
+	for committed, expected := range map[wire.Version]wire.Version{{Counter: 2}: version, wire.ErasureETag: {}} {
+		held := f.findHeldVersion(nil, wire.RecordID{}, &version, &storedVersion{version: committed})
+		requireEqual(t, "the version that Fetch finds", held.version, expected)
+	}
+}
