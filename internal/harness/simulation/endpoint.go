@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -30,6 +31,7 @@ type endpoint struct {
 	// uplink and downlink, if they have a limit, replace those of the workstations.
 	uplink, downlink bottleneck
 	processor
+	replayCacheSize int // 0 selects one entry, so that most repetitions are executed again
 
 	keyring     *datagram.Keyring
 	keyringDisk *memfs.FS // the disk that holds keyring
@@ -76,7 +78,7 @@ func (e *endpoint) getDatagramServer() *transportserver.DatagramServer {
 		e.datagrams = transportserver.NewDatagramServer(options, e.clock, transportserver.Environment{
 			StartGoroutine: func(run func()) { run() },
 			GetWallTime:    e.getWallTime, Random: e.clock.Random, Sender: e, SessionCacheSize: sessionCacheSize,
-			ReplayCacheSize: 1, // Message IDs are random, so their collisions in a larger cache would not be reproducible.
+			ReplayCacheSize: cmp.Or(e.replayCacheSize, 1),
 		})
 	}
 	return e.datagrams
@@ -140,7 +142,7 @@ func (e *endpoint) handleRequest(responder transportserver.Responder, request *w
 	switch {
 	case e.lieAboutRequest(c):
 	case request.Kind == wire.KindStore && e.timePerStore != 0:
-		s.schedule(e.reserveDisk(), func() { s.transmit(message{call: c}) })
+		s.schedule(e.reserveDisk(request.Version), func() { s.transmit(message{call: c}) })
 	default:
 		s.transmit(message{call: c})
 	}

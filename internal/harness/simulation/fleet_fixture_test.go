@@ -32,6 +32,9 @@ type fleetCall struct {
 func newFleetScript(t testing.TB, seed uint64, serverCount, workstationCount int) *fleetScript {
 	layout := topology{faults: 2, groupSize: 10, serverCount: serverCount, partitionCount: 256}
 	s := &fleetScript{loadScript: newLoadScript(t, seed, layout, 0)}
+	for _, server := range s.servers {
+		server.endpoint.replayCacheSize = 1 << 15
+	}
 	writer := s.addClient()
 	for index := range uint32(fleetRecordCount) {
 		id := s.initialMap.GetFirstRecordID(index % uint32(layout.partitionCount))

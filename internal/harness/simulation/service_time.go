@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/udp"
 )
 
@@ -32,6 +33,7 @@ type processor struct {
 	// timePerStore, unless 0, makes the disk a queue that takes one Store at a time.
 	timePerStore time.Duration
 	diskFreeAt   time.Duration
+	writtenAt    map[wire.Version]time.Duration
 }
 
 // chargeProcessor delays the next read of the socket by cost.
@@ -75,9 +77,15 @@ func (e *endpoint) readSocket() {
 	e.scheduleSocketRead()
 }
 
-// reserveDisk returns the time for which a Store waits for the disk.
-func (e *endpoint) reserveDisk() time.Duration {
+// reserveDisk returns the time for which a Store waits for the disk. A repeated one is not written again.
+func (e *endpoint) reserveDisk(version wire.Version) time.Duration {
 	now := e.server.sim.now
-	e.diskFreeAt = max(e.diskFreeAt, now) + e.timePerStore
-	return e.diskFreeAt - now
+	if e.writtenAt == nil {
+		e.writtenAt = map[wire.Version]time.Duration{}
+	}
+	if _, isRepeated := e.writtenAt[version]; !isRepeated {
+		e.diskFreeAt = max(e.diskFreeAt, now) + e.timePerStore
+		e.writtenAt[version] = e.diskFreeAt
+	}
+	return e.writtenAt[version] - now
 }

@@ -21,9 +21,9 @@ const (
 	minLogShare    = -4.0
 
 	// The proven rate is measured over provenRateInterval. It falls by a factor of e in
-	// provenRateLifetime, which is the time in which clients accept a longer route as normal.
+	// provenRateLifetime, which is the time in which idle clients accept a longer route as normal.
 	provenRateInterval = time.Second
-	provenRateLifetime = 2 * time.Minute
+	provenRateLifetime = 10 * time.Minute
 )
 
 // tuning holds the constants of one resource.
@@ -35,6 +35,8 @@ type tuning struct {
 	// keepsProvenRate is for a delay that need not be a queue, like that of a longer route or a slower fsync.
 	// Shedding would not remove it, so the server still admits the highest rate that it has recently served in time.
 	keepsProvenRate bool
+	// A delay counts only if minQueueLength requests wait on average. Otherwise it is a service time, which may stay long for good.
+	minQueueLength int
 }
 
 // controlInput describes one update.
@@ -66,7 +68,7 @@ func (c *shareController) addDelay(delay time.Duration, weight int) {
 // updateShare returns the share of the load to admit, which is 1 unless the server sheds.
 func (c *shareController) updateShare(t *tuning, input controlInput) float64 {
 	c.closeInterval(t, input.now)
-	isStanding := c.standingSince != 0 && input.now-c.standingSince >= minStandingTime
+	isStanding := c.standingSince != 0 && (t.keepsProvenRate || input.now-c.standingSince >= minStandingTime)
 	c.isShedding = c.isShedding || (isStanding && input.hasFleet)
 	c.rates.update(input, c.isShedding || c.delay > t.startDelay)
 	if !c.isShedding {
@@ -96,6 +98,9 @@ func (c *shareController) closeInterval(t *tuning, now time.Duration) {
 	switch {
 	case c.weightSum > 0:
 		c.delay, c.sampledAt = c.delaySum/time.Duration(c.weightSum), now
+		if c.delaySum < time.Duration(t.minQueueLength)*min(elapsed, maxSampleGap) { // Little's law
+			c.delay = min(c.delay, t.targetDelay)
+		}
 		c.delaySum, c.weightSum = 0, 0
 	case elapsed > maxSampleGap:
 		c.delay = 0

@@ -19,6 +19,9 @@ const (
 	ResourceProcessor Resource = iota
 	// ResourceLink has the queueing delay that clients report.
 	ResourceLink
+	// resourceLossyLink is a link whose queue is too short for such a delay. It has the
+	// share of the requests that are repeated although they were executed, as that share of a second.
+	resourceLossyLink
 	// ResourceDiskReads has the time that values outside the page cache take.
 	ResourceDiskReads
 	// ResourceDiskWrites has the time for which Stores wait. It sheds only the requests that start a write.
@@ -39,6 +42,8 @@ const (
 	MaxRefusalDelay = 250 * time.Millisecond
 	// linkReportCount is the number of clients whose median report counts as the link's delay.
 	linkReportCount = 5
+	// minLossSampleCount requests give one sample of the share of repetitions.
+	minLossSampleCount = 100
 )
 
 var tunings = [resourceCount]tuning{
@@ -50,13 +55,17 @@ var tunings = [resourceCount]tuning{
 		startDelay: 60 * time.Millisecond, targetDelay: 30 * time.Millisecond, maxDelay: 600 * time.Millisecond,
 		proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
 	},
+	resourceLossyLink: {
+		startDelay: 150 * time.Millisecond, targetDelay: 60 * time.Millisecond, maxDelay: 600 * time.Millisecond,
+		proportionalGain: 3, integralGain: 12, keepsProvenRate: true,
+	},
 	ResourceDiskReads: {
 		startDelay: 40 * time.Millisecond, targetDelay: 20 * time.Millisecond, maxDelay: 600 * time.Millisecond,
-		proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
+		proportionalGain: 4, integralGain: 10, keepsProvenRate: true, minQueueLength: 16,
 	},
 	ResourceDiskWrites: {
 		startDelay: 300 * time.Millisecond, targetDelay: 150 * time.Millisecond, maxDelay: time.Second,
-		proportionalGain: 2, integralGain: 3, keepsProvenRate: true,
+		proportionalGain: 2, integralGain: 3, keepsProvenRate: true, minQueueLength: 16,
 	},
 }
 
@@ -64,12 +73,14 @@ var tunings = [resourceCount]tuning{
 // Its zero value sheds nothing. It is safe for concurrent use.
 type Shedder struct {
 	cutoff, writeCutoff atomic.Uint32 // of wire.Priority
+	linkDelay           atomic.Int64
 	nextUpdateAt        atomic.Int64
 	nextLinkReportAt    atomic.Int64
 	senderBits          [4]atomic.Uint64 // a Bloom filter with one hash
 
 	mutex              sync.Mutex
 	updatedAt          time.Duration
+	totals             Totals // at the last sample of resourceLossyLink
 	controllers        [resourceCount]shareController
 	linkReports        [linkReportCount]report // the latest first, of different clients
 	previousSenderBits [4]uint64
@@ -81,6 +92,9 @@ func (s *Shedder) GetCutoff() wire.Priority { return wire.Priority(s.cutoff.Load
 
 // GetWriteCutoff is a further cutoff for the requests that start a write.
 func (s *Shedder) GetWriteCutoff() wire.Priority { return wire.Priority(s.writeCutoff.Load()) }
+
+// GetLinkDelay returns the time for which replies queue in the network, or 0 unless the server sheds because of that.
+func (s *Shedder) GetLinkDelay() time.Duration { return time.Duration(s.linkDelay.Load()) }
 
 // RecordSender counts a client that has sent a request with a priority.
 func (s *Shedder) RecordSender(client uint32) {
@@ -122,7 +136,10 @@ func (s *Shedder) RecordReport(now time.Duration, client uint32, queueingDelay t
 }
 
 // Totals count what a server has executed since its start.
-type Totals struct{ RequestCount, StoreCount uint64 }
+type Totals struct {
+	RequestCount              uint64 // includes the next two
+	StoreCount, RepeatedCount uint64
+}
 
 // IsUpdateDue reports whether the caller should call Update before it handles further requests.
 func (s *Shedder) IsUpdateDue(now time.Duration) bool { return int64(now) >= s.nextUpdateAt.Load() }
@@ -136,6 +153,11 @@ func (s *Shedder) Update(now time.Duration, totals Totals) {
 	}
 	s.nextUpdateAt.Store(int64(now + updateInterval))
 	input := controlInput{now: now, elapsed: now - s.updatedAt, hasFleet: s.countSendersLocked(now) >= minFleetSize}
+	if requestCount := totals.RequestCount - s.totals.RequestCount; requestCount >= minLossSampleCount {
+		repeatedCount := min(totals.RepeatedCount-s.totals.RepeatedCount, requestCount)
+		s.controllers[resourceLossyLink].addDelay(time.Second*time.Duration(repeatedCount)/time.Duration(requestCount), 1)
+		s.totals = totals
+	}
 	s.updatedAt = now
 	var shares [resourceCount]float64
 	for resource := range resourceCount {
@@ -144,6 +166,10 @@ func (s *Shedder) Update(now time.Duration, totals Totals) {
 			input.executedCount = totals.StoreCount
 		}
 		shares[resource] = s.controllers[resource].updateShare(&tunings[resource], input)
+	}
+	s.linkDelay.Store(0)
+	if link := &s.controllers[ResourceLink]; link.isShedding {
+		s.linkDelay.Store(int64(link.delay))
 	}
 	s.cutoff.Store(computeCutoff(slices.Min(shares[:ResourceDiskWrites]), wire.MaxPriority))
 	s.writeCutoff.Store(computeCutoff(shares[ResourceDiskWrites], wire.MaxCallPriority))

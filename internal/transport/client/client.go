@@ -34,6 +34,8 @@ type Options struct {
 	Thresholds quorum.Thresholds
 	// HasSocket is false if the Client uses only TLS.
 	HasSocket bool
+	// NewMessageID replaces datagram.NewMessageID in a simulation, unless it is nil.
+	NewMessageID func() datagram.MessageID
 }
 
 // Stats holds a Client's totals.
@@ -56,14 +58,15 @@ type Client struct {
 	batchReceiver rpc.Receiver // of the latest reply since EndBatch
 
 	// mutex also guards every route, message and connection. It is acquired after a Peer's mutex.
-	mutex        sync.Mutex
-	routes       []*route
-	routesByKey  map[cluster.Server]*route // the key of a route without a link is that of getKey
-	messages     map[datagram.MessageID]*message
-	dialer       dialer
-	backlog      linkBacklog
-	checks       *rpc.Budget   // see checkReachabilityLocked
-	largeLosses  *rpc.Budget   // see recordLossLocked
+	mutex       sync.Mutex
+	routes      []*route
+	routesByKey map[cluster.Server]*route // the key of a route without a link is that of getKey
+	messages    map[datagram.MessageID]*message
+	dialer      dialer
+	backlog     linkBacklog
+	checks      *rpc.Budget // see checkReachabilityLocked
+	largeLosses *rpc.Budget // see recordLossLocked
+	firewallState
 	badPathCount int           // since the last answered probe
 	contactAt    time.Duration // of the latest sign that any server runs
 	lossyUntil   time.Duration // follows a proven loss; without one, a silent server has probably paused
@@ -82,6 +85,9 @@ type Client struct {
 
 // New returns a Client that has contacted no server.
 func New(environment Environment, options Options) *Client {
+	if options.NewMessageID == nil {
+		options.NewMessageID = datagram.NewMessageID
+	}
 	return &Client{
 		Options: options, environment: environment, dialer: newDialer(options),
 		routesByKey: map[cluster.Server]*route{}, messages: map[datagram.MessageID]*message{},

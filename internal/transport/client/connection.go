@@ -146,6 +146,9 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 	s.isAccepted, r.hasFailedAlone, c.contactAt = true, false, now
 	dialTime := s.connectedAt - s.dialedAt // The grant itself may have queued behind the client's own large values.
 	c.dialer.slowDialTime = min(c.dialer.slowDialTime, dialTime+slowDialMargin)
+	if s.reason == dialCheck {
+		c.firewallSuspectedUntil = now + firewallMemory
+	}
 	if s.reason == dialRejected {
 		r.nextReplacementAt = now + replacementInterval
 	}

@@ -62,7 +62,10 @@ type Host struct {
 func Open(options HostOptions) *Host {
 	h := &Host{options: options}
 	h.lookups, h.endLookups = context.WithCancel(context.Background())
-	h.Client = New(h, Options{options.Credentials.Identity, options.IsRevoked, options.Thresholds, options.PacketConn != nil})
+	h.Client = New(h, Options{
+		GetIdentity: options.Credentials.Identity, IsRevoked: options.IsRevoked,
+		Thresholds: options.Thresholds, HasSocket: options.PacketConn != nil,
+	})
 	if h.HasSocket {
 		h.socket = udp.NewSocket(options.PacketConn, socketBufferBytes)
 		h.LoadRoutes(h.readStateFile())

@@ -65,7 +65,7 @@ func (r *route) newMessageLocked(now time.Duration) *message {
 		r.lookUpLocked()
 	}
 	m := &message{
-		route: r, id: datagram.NewMessageID(), grant: r.grant, ciphers: r.getCiphersLocked(),
+		route: r, id: r.client.NewMessageID(), grant: r.grant, ciphers: r.getCiphersLocked(),
 		sizeLimit:     r.client.getSizeLimit(now),
 		createdUptime: r.client.environment.GetUptime(), reassembler: datagram.Reassembler{GenerationBytes: datagram.MaxMessageBytes},
 	}

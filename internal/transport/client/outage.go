@@ -81,14 +81,22 @@ func (c *Client) cancelChecksLocked(now time.Duration) {
 		d.startupEndsAt = now + startupTime
 	}
 	for _, r := range c.watched {
-		if r.wantedDial == dialCheck {
-			r.dequeueLocked()
+		if r.cancelCheckLocked() {
 			r.nextCheckAt = 0
 		}
-		if r.probeDueAt != 0 && r.checkedConnection == nil && r.isUsable.Load() {
-			r.probeDueAt, r.nextCheckAt = 0, 0
-		}
 	}
+}
+
+// cancelCheckLocked ends a check that has not dialed, and reports whether there was one.
+func (r *route) cancelCheckLocked() (isCanceled bool) {
+	if r.wantedDial == dialCheck {
+		r.dequeueLocked()
+		isCanceled = true
+	}
+	if r.probeDueAt != 0 && r.checkedConnection == nil && r.isUsable.Load() {
+		r.probeDueAt, isCanceled = 0, true
+	}
+	return isCanceled
 }
 
 // listStalledRoutesLocked returns the routes without a connection for which an operation has just waited in vain.

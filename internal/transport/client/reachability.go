@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/rpc"
 )
 
 // This file decides whether a route uses datagrams. It starts on TLS, and switches once a full-size probe is answered.
@@ -37,6 +39,10 @@ type probeState struct {
 	probeRepetitionAt              time.Duration  // when that probe is sent again
 	extraProbeCount                int            // since the last reply
 	nextCheckAt, nextReplacementAt time.Duration
+	isProbeSheddable               bool          // the server understands priorities
+	checkedAt                      time.Duration // when the latest check began
+	checkedCallStart               time.Duration // of the operation that began it
+	unreachableSince               time.Duration // when a check's probe first failed; 0 after any reply
 	stalledAt                      time.Duration // when a stalled operation last waited for a datagram of this server
 	silentAloneSince               time.Duration // 0 unless a request has expired while other servers answered, and none was answered since
 }
@@ -44,8 +50,8 @@ type probeState struct {
 // checkReachabilityLocked follows a message that is overdue while its operation is stalled.
 // If other members have answered, this is no outage, and the checks and dials that faulty ones waste must not delay it.
 // Nor is it one if servers reject cookies, unless they also refuse the client's certificate.
-func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
-	c := r.client
+func (r *route) checkReachabilityLocked(now time.Duration, repetition rpc.Repetition, hasPriority bool) {
+	c, hasReplies := r.client, repetition.HasReplies
 	c.isDirty = c.isDirty || (r.stalledAt == 0 && r.lastReplyAt == 0) // see ExportRoutes
 	r.stalledAt = now
 	if hasReplies {
@@ -61,8 +67,10 @@ func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 	case r.isRejected && now >= r.nextReplacementAt:
 		r.requestDialLocked(now, dialRejected)
 	case !r.isRejected && now >= r.nextCheckAt && (hasReplies || c.checks.TryWithdraw(now)):
-		r.nextCheckAt = now + recheckInterval
+		r.checkedAt, r.nextCheckAt = now, now+recheckInterval
+		r.checkedCallStart = repetition.StallsAt - rpc.StallTime
 		r.lookUpLocked()
+		r.isProbeSheddable = hasPriority
 		r.sendProbeLocked(now, 0)
 	case hasReplies && now < c.lossyUntil && r.mayHaveLostDatagramsLocked(now):
 		r.extraProbeCount++
@@ -102,6 +110,9 @@ func (r *route) repeatProbeLocked(now time.Duration) {
 
 func (r *route) transmitProbeLocked(now, expiresAt time.Duration) *message {
 	m := r.newMessageLocked(now)
+	if r.isProbeSheddable && r.isUsable.Load() { // A refusal ends the check, and is much smaller than an answer.
+		m.priority = wire.MaxCallPriority
+	}
 	envelope := m.getEnvelope()
 	m.payload, m.expiresAt = control.NewProbeFrame(envelope.GetCapacity()), expiresAt
 	m.transmitLocked(now)
@@ -144,7 +155,12 @@ func (r *route) expireProbeLocked(now time.Duration) {
 	case checked == nil && now < c.dialer.startupEndsAt:
 		r.nextCheckAt = 0
 	case checked == nil:
-		r.requestDialLocked(now, dialCheck)
+		r.unreachableSince = cmp.Or(r.unreachableSince, now)
+		if r.isFirewallLikelyLocked(now) {
+			r.requestDialLocked(now, dialCheck)
+		} else {
+			r.nextCheckAt = r.checkedAt + longCallTime
+		}
 	case checked == r.current: // Otherwise the server may have stopped in between.
 		checked.returnTokenLocked(now)
 		r.stopDatagramsLocked(now)

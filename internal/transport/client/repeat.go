@@ -110,7 +110,7 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	extraProbeCount := r.extraProbeCount
 	// The probe and the handshake of a check would lengthen the queue in which m waits.
 	if isStalled && !r.client.backlog.isQueued(now, m.repeatAfter, m.backlog.offset) {
-		r.checkReachabilityLocked(now, repetition.HasReplies)
+		r.checkReachabilityLocked(now, repetition, m.priority != 0)
 	}
 	nextAt = now + max(timeout, min((now-m.sentAt[0])/2, rpc.StallTime))
 	if r.extraProbeCount > extraProbeCount { // The probe's answer allows the next repetition, which must not wait for the backoff.

@@ -52,14 +52,16 @@ func (c *Client) EndBatch() {
 func (c *Client) handleRefusal(id datagram.MessageID, cutoff wire.Priority) {
 	now := c.lock()
 	m := c.messages[id]
-	isRefused := m != nil && m.isWaiting && m.priority != 0
-	if isRefused {
-		m.removeLocked()
-		c.contactAt, m.route.silentAloneSince = now, 0
+	if m == nil || m.priority == 0 || (!m.isWaiting && !m.isProbe()) {
+		c.unlock()
+		return
 	}
+	m.removeLocked()
+	m.route.recordDatagramLocked(now)
+	m.route.cancelCheckLocked()
 	c.unlock()
-	if isRefused {
-		m.route.receiver.HandleCutoff(now, cutoff)
+	m.route.receiver.HandleCutoff(now, cutoff)
+	if !m.isProbe() {
 		m.route.receiver.HandleFailure(m.attempt.ID, m.attempt.ID, rpc.ErrBusy)
 	}
 }
@@ -101,7 +103,7 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	if now-c.contactAt > recheckInterval {
 		c.cancelChecksLocked(now)
 	}
-	c.contactAt, r.silentAloneSince = now, 0
+	r.recordDatagramLocked(now)
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.extraProbeCount, r.isRejected = now, fragment.StoreTime, 0, 0, false
 	if sentAt := m.sentAt[fragment.Transmission]; sentAt-r.lastAnsweredSentAt > maxProbeGap {
 		r.reachableSince = sentAt
@@ -224,7 +226,7 @@ func (m *message) handleRetryLocked(now time.Duration, cookie []byte) {
 		moved.Cookie = bytes.Clone(cookie)
 		// The cookie's length moves the fragments' boundaries, and a server of revision 2 would combine both kinds.
 		delete(r.client.messages, m.id)
-		m.id, m.grant = datagram.NewMessageID(), &moved
+		m.id, m.grant = r.client.NewMessageID(), &moved
 		r.client.messages[m.id] = m
 		if r.grant != nil && r.grant.Keys == moved.Keys {
 			r.grant, r.client.isDirty = &moved, true

@@ -65,6 +65,7 @@ type route struct {
 	cipherCache
 
 	lastReplyAt, lastExpiryAt           time.Duration
+	lastDatagramAt                      time.Duration // of a reply or a refusal
 	lastSmallLossAt                     time.Duration // see recordSmallLossLocked
 	demandSince, congestedUntil         time.Duration
 	lastAnsweredSentAt, lastLargeLossAt time.Duration

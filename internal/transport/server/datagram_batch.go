@@ -122,11 +122,18 @@ func (b *datagramBatch) handleFragment(r *datagramResponder, fragment datagram.F
 		s.Counters.ReplayedCount.Add(1)
 		return
 	}
+	if isRepeated && age < 2*s.Shedder.GetLinkDelay() { // The first reply is probably still in the queue.
+		s.Counters.ShedCount.Add(1)
+		return
+	}
 	payload, isComplete := s.addFragment(r, fragment)
 	if !isComplete {
 		return
 	}
 	slot.Store(uint64(newExecutedMessage(hash, fragment.Transmission)))
+	if isRepeated && r.priority != 0 {
+		s.repeatedCount.Add(1)
+	}
 	if err := b.handleMessage(r, payload, age, isRepeated); err != nil {
 		s.Counters.MalformedCount.Add(1)
 		s.warn("dropped a malformed message", "client", r.session.Client.ID, "error", err)

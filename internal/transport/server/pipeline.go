@@ -81,9 +81,9 @@ type pipeline struct {
 	backlog        backlogMeter
 	warnings       rate.Sometimes // remote hosts must not be able to fill the log
 
-	storeCount   atomic.Uint64 // see admission.Totals
-	delayedCount atomic.Int32  // requests that wait for their timers
-	installCount atomic.Int32  // the goroutines of Exchanges
+	storeCount, repeatedCount atomic.Uint64 // see admission.Totals
+	delayedCount              atomic.Int32  // requests that wait for their timers
+	installCount              atomic.Int32  // the goroutines of Exchanges
 }
 
 func newPipeline(options ListenerOptions, clock clock.Clock, random func() uint64) *pipeline {

@@ -18,18 +18,23 @@ const inputAgeInterval = 2 * time.Millisecond
 // updateCutoffs precedes each batch of requests.
 func (p *pipeline) updateCutoffs(now time.Duration) {
 	if p.Shedder.IsUpdateDue(now) {
-		p.Shedder.Update(now, admission.Totals{RequestCount: p.Counters.RequestCount.Load(), StoreCount: p.storeCount.Load()})
+		p.Shedder.Update(now, admission.Totals{
+			RequestCount: p.Counters.RequestCount.Load(), StoreCount: p.storeCount.Load(), RepeatedCount: p.repeatedCount.Load(),
+		})
 	}
 }
 
 // checkPriority reports whether the server sheds a request that it has decoded, and the cutoff to tell its client.
 // A client applies that to reads too, so the cutoff for writes is not told.
 func (p *pipeline) checkPriority(c call, request *wire.Request) (cutoff wire.Priority, isShed bool) {
-	if request.Priority == 0 || c.principal.Role != pki.RoleClient {
+	if c.principal.Role != pki.RoleClient {
+		return 0, false
+	}
+	p.Shedder.RecordReport(c.receivedAt, c.clientNumber, request.QueueingDelay)
+	if request.Priority == 0 {
 		return 0, false
 	}
 	p.Shedder.RecordSender(c.clientNumber)
-	p.Shedder.RecordReport(c.receivedAt, c.clientNumber, request.QueueingDelay)
 	cutoff = p.Shedder.GetCutoff()
 	isShedWrite := request.Kind.StartsWrite() && request.Priority.IsShedAt(p.Shedder.GetWriteCutoff())
 	return cutoff, isShedWrite || (!c.principal.UsesDatagrams && request.Priority.IsShedAt(cutoff))

@@ -1,0 +1,63 @@
+package client
+
+import "time"
+
+// This file decides whether a server that answers no probe is worth a dial.
+//
+// Only a handshake tells a firewall from a stopped server. But if a third of the sites stop, nearly every
+// workstation meets silent servers, and must not dial them. A firewall usually hides all servers, and an outage only some.
+
+const (
+	// firewallMemory is how long all checks may dial after the handshake of one has succeeded.
+	firewallMemory = time.Minute
+	// Silence that outlasts longCallTime, which is the default deadline, belongs to more than one ordinary call.
+	longCallTime = 10 * time.Second
+	// While over b servers answer, a client dials the silent ones in rounds of dialRoundTime. The first
+	// needs minSilence, and the pause between two rounds doubles from that to maxRoundInterval.
+	minSilence       = 30 * time.Second
+	dialRoundTime    = 6 * time.Second
+	maxRoundInterval = time.Hour
+)
+
+// firewallState is the part of a Client that this file uses.
+type firewallState struct {
+	firewallSuspectedUntil        time.Duration
+	roundStartedAt, roundInterval time.Duration
+}
+
+// recordDatagramLocked follows any sign that the server's datagrams reach the client.
+func (r *route) recordDatagramLocked(now time.Duration) {
+	r.client.contactAt, r.lastDatagramAt = now, now
+	r.silentAloneSince, r.unreachableSince = 0, 0
+}
+
+// isFirewallLikelyLocked follows the failure of a check's first probe. If it returns true, the caller dials.
+func (r *route) isFirewallLikelyLocked(now time.Duration) bool {
+	c, answeringCount := r.client, 0
+	for _, other := range c.routes {
+		if other.lastDatagramAt >= r.checkedCallStart {
+			answeringCount++
+		}
+	}
+	switch silence := now - r.unreachableSince; {
+	case answeringCount == 0, now < c.firewallSuspectedUntil:
+		return true
+	case r.checkedAt-r.checkedCallStart > longCallTime: // Few callers wait this long.
+		return true
+	case answeringCount <= c.Thresholds.Faults: // They may all be liars.
+		return silence >= longCallTime
+	default:
+		return silence >= minSilence && c.claimDialRoundLocked(now)
+	}
+}
+
+// claimDialRoundLocked reports whether a round is in progress, and starts one that is due.
+func (c *Client) claimDialRoundLocked(now time.Duration) bool {
+	switch elapsed := now - c.roundStartedAt; {
+	case c.roundInterval == 0 || elapsed > 4*c.roundInterval+maxRoundInterval: // The last outage has ended.
+		c.roundStartedAt, c.roundInterval = now, minSilence
+	case elapsed >= c.roundInterval:
+		c.roundStartedAt, c.roundInterval = now, min(2*c.roundInterval, maxRoundInterval)
+	}
+	return now-c.roundStartedAt < dialRoundTime
+}
