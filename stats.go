@@ -29,6 +29,8 @@ type Stats struct {
 	DatagramRequests, TLSRequests uint64
 	// Retransmissions counts the messages of datagrams that were sent again.
 	Retransmissions uint64
+	// Datagrams counts the UDP packets that were sent, including fragments and probes.
+	Datagrams uint64
 	// Dials counts the attempts to open a TLS connection.
 	Dials uint64
 }
@@ -39,6 +41,6 @@ func (c *Client) Stats() Stats {
 	return Stats{
 		Epoch: c.coordinator.Map().Epoch, CertificateExpiry: c.credentials.Identity().NotAfter, Servers: c.coordinator.Evidence(),
 		DatagramRequests: totals.DatagramRequestCount, TLSRequests: totals.TLSRequestCount, Retransmissions: totals.RetransmissionCount,
-		Dials: totals.DialCount,
+		Datagrams: totals.PacketCount, Dials: totals.DialCount,
 	}
 }

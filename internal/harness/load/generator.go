@@ -35,10 +35,12 @@ func (s Shard) ListClients(plan *Plan) []int {
 
 // Recording is everything that a run measured.
 type Recording struct {
-	Operations   history.History
-	Usage        []usage.Group // over the measured window
-	Requests     RequestCounts // of Run, warm-up included
-	ErrorSamples []string
+	Operations history.History
+	Usage      []usage.Group // over the measured window
+	Requests   RequestCounts // of Run, warm-up included
+	// RequestSeries has the clients' totals at each of Plan.SampleTimes, indexed by the second.
+	RequestSeries []RequestCounts
+	ErrorSamples  []string
 }
 
 // Add merges the recording of another process into r.
@@ -46,6 +48,12 @@ func (r *Recording) Add(other Recording) {
 	r.Operations = append(r.Operations, other.Operations...)
 	r.Usage = append(r.Usage, other.Usage...)
 	r.Requests.Add(other.Requests)
+	for second, counts := range other.RequestSeries {
+		if second == len(r.RequestSeries) {
+			r.RequestSeries = append(r.RequestSeries, RequestCounts{})
+		}
+		r.RequestSeries[second].Add(counts)
+	}
 	if len(r.ErrorSamples) < maxErrorSamples {
 		r.ErrorSamples = append(r.ErrorSamples, other.ErrorSamples...)
 	}
@@ -100,6 +108,8 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 	for index := range g.plan.Workloads {
 		g.newStream(index).startWorkers(ctx, &workers)
 	}
+	var requestSeries []RequestCounts
+	workers.Go(func() { requestSeries = g.sampleRequests(ctx) })
 	measured := usage.Measure(ctx, start.Add(g.plan.Warmup.Duration), start.Add(g.plan.GetEnd()), listProcesses)
 	workers.Wait()
 	for _, d := range g.dispatchers {
@@ -109,11 +119,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.recording.Usage = measured
-	total := g.countRequests()
-	g.recording.Requests = RequestCounts{
-		Datagram: total.Datagram - earlier.Datagram, TLS: total.TLS - earlier.TLS,
-		Retransmitted: total.Retransmitted - earlier.Retransmitted, Dials: total.Dials - earlier.Dials,
-	}
+	g.recording.Requests, g.recording.RequestSeries = g.countRequests().subtract(earlier), requestSeries
 }
 
 // InjectWrite writes to key through a client outside the plan, during Run. The write is

@@ -12,15 +12,15 @@ import (
 // peakOutstandingPerClient gives the concurrency of scenarios/peak.toml.
 const peakOutstandingPerClient = 128
 
-// GetPeakRate returns the operations per second that peak_multiple refers to, or 0 if they were not measured.
-func (p *Plan) GetPeakRate() float64 { return p.peakRate }
+// GetPeakRate returns the operations per second that peak_multiple refers to, or 0 if they are unknown.
+func (p *Plan) GetPeakRate() float64 { return p.Peak }
 
 // deriveRates runs the workloads that have a PeakMultiple as closed loops, and sets their Rate.
 // The peak is measured on the same cluster just before the run, because it differs between machines and days.
 func (g *Generator) deriveRates(ctx context.Context) error {
 	closed := *g.plan
 	closed.Workloads = slices.DeleteFunc(slices.Clone(closed.Workloads), func(w Workload) bool { return w.PeakMultiple == 0 })
-	if len(closed.Workloads) == 0 {
+	if len(closed.Workloads) == 0 || closed.Peak > 0 {
 		return nil
 	}
 	if g.shard.Count > 1 || closed.Preload != PreloadWrite {
@@ -35,7 +35,7 @@ func (g *Generator) deriveRates(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("measure the peak: %w", err)
 	}
-	g.plan.peakRate = peakRate
+	g.plan.Peak = peakRate
 	for index, w := range g.plan.Workloads {
 		if w.PeakMultiple > 0 {
 			g.plan.Workloads[index].Rate = w.PeakMultiple * peakRate

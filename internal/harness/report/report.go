@@ -93,9 +93,10 @@ type Report struct {
 	// HealthyReads are those from the end of the warm-up to the first fault after it.
 	HealthyReads Percentiles `json:"healthy_reads,omitzero"`
 
-	Series []Second            `json:"series"`
-	Faults []FaultImpact       `json:"faults,omitempty"`
-	Check  history.CheckResult `json:"check"`
+	Periods []Period            `json:"periods,omitempty"`
+	Series  []Second            `json:"series"`
+	Faults  []FaultImpact       `json:"faults,omitempty"`
+	Check   history.CheckResult `json:"check"`
 
 	Notes    []string `json:"notes,omitempty"`    // further observations, printed as they are
 	Problems []string `json:"problems,omitempty"` // why the run failed; empty if it passed

@@ -45,6 +45,7 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 	addRevokedCounts(r, &input)
 	e.checkExpectations(r)
 	e.checkPeakShare(r)
+	r.AddPeriods(&input, e.Expect.Periods)
 	e.checkOnsets(r)
 	e.checkAvailability(r)
 	e.addRecoveries(r, events)

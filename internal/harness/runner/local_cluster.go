@@ -32,7 +32,8 @@ const behaviorFileName = "behavior"
 // childDaemon is a server or repair agent of a cluster that the harness started.
 type childDaemon struct {
 	*devcluster.Process
-	liarCommand []string // nil for a server that runs the product binary
+	liarCommand []string     // nil for a server that runs the product binary
+	afterStart  func() error // may be nil
 	isKilled    atomic.Bool
 	killCount   atomic.Int64
 }
@@ -47,12 +48,17 @@ func (s *childDaemon) SetBehavior(behavior byzantine.Behavior) error {
 
 func (s *childDaemon) GetDataDirectory() string { return s.DataDirectory }
 
-func (s *childDaemon) Start() error {
+func (s *childDaemon) Start() (err error) {
 	defer s.isKilled.Store(false)
 	if s.liarCommand == nil {
-		return s.Process.Start()
+		err = s.Process.Start()
+	} else {
+		err = s.StartCommand(s.liarCommand[0], s.liarCommand[1:]...)
 	}
-	return s.StartCommand(s.liarCommand[0], s.liarCommand[1:]...)
+	if err == nil && s.afterStart != nil {
+		return s.afterStart()
+	}
+	return err
 }
 
 // Kill fails if the server has exited by itself, which a restart would otherwise hide.

@@ -131,6 +131,12 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 	if err != nil {
 		return nil, err
 	}
+	if cluster.local != nil && e.Cluster.ServerCoreCount > 0 {
+		if err := cluster.local.confineProcesses(ctx, e.Cluster.ServerCoreCount, source); err != nil {
+			source.close()
+			return nil, err
+		}
+	}
 	start := source.chooseStart()
 	injector, stopWatching := e.newInjector(start, cluster, true), e.watchAgents(ctx, start)
 	profiling := e.startProfiles(ctx, start, e.LoadProcessCount == 1, cluster.local, profileDirectory)

@@ -177,5 +177,6 @@ func countRequests(store *maskstore.Client) load.RequestCounts {
 	stats := store.Stats()
 	return load.RequestCounts{
 		Datagram: stats.DatagramRequests, TLS: stats.TLSRequests, Retransmitted: stats.Retransmissions, Dials: stats.Dials,
+		Packets: stats.Datagrams,
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/report"
 	"pickett.example/maskstore/internal/util/tomlfile"
 )
 
@@ -34,14 +36,15 @@ type Scenario struct {
 
 // Cluster describes the cluster to start. Zero values select the defaults of devcluster.Options.
 type Cluster struct {
-	ServerCount    int  `toml:"servers"`
-	SiteCount      int  `toml:"sites"`
-	RegionCount    int  `toml:"regions"`
-	AgentCount     int  `toml:"agents"`
-	ArchiveCount   int  `toml:"archives"`
-	Faults         *int `toml:"faults"`
-	GroupSize      int  `toml:"group_size"`
-	PartitionCount int  `toml:"partitions"`
+	ServerCount     int  `toml:"servers"`
+	SiteCount       int  `toml:"sites"`
+	RegionCount     int  `toml:"regions"`
+	AgentCount      int  `toml:"agents"`
+	ArchiveCount    int  `toml:"archives"`
+	Faults          *int `toml:"faults"`
+	GroupSize       int  `toml:"group_size"`
+	PartitionCount  int  `toml:"partitions"`
+	ServerCoreCount int  `toml:"server_cores"`
 }
 
 // Clients says which shares of the clients cannot use datagrams.
@@ -87,7 +90,8 @@ type Expectations struct {
 	// MaxOnsetRatio bounds the read p99.9 of the second in which a fault begins, over that before the first fault.
 	MaxOnsetRatio float64 `toml:"max_onset_ratio"`
 	// ReferenceReadP99 replaces the read p99 before the first fault, in a run that has no reads then.
-	ReferenceReadP99 load.Duration `toml:"reference_read_p99"`
+	ReferenceReadP99 load.Duration         `toml:"reference_read_p99"`
+	Periods          []report.PeriodLimits `toml:"periods"`
 }
 
 // Load reads a scenario file, applies overrides of the form "path=value" and validates the result.
@@ -118,6 +122,8 @@ func (s *Scenario) Normalize() error {
 		load.CheckRange("network.min_round_trip", s.Network.MinRoundTrip.Duration, 0, s.Network.MaxRoundTrip.Duration),
 		load.CheckRange("network.megabits_per_second", s.Network.MegabitsPerSecond, 0, 1e6),
 		load.CheckRange("cluster.regions", s.Cluster.RegionCount, 0, 1000),
+		load.CheckRange("cluster.server_cores", s.Cluster.ServerCoreCount, 0, 1024),
+		s.normalizePeriods(),
 		load.CheckRange("probe.port_offset", s.Probe.PortOffset, 0, 1<<16-1),
 		load.CheckRange("expect.min_success_with_quorum", s.Expect.MinSuccessWithQuorum, 0, 1),
 		load.CheckRange("network.queue_bytes", s.Network.QueueBytes, 0, 1<<30),
@@ -143,6 +149,25 @@ func (s *Scenario) Normalize() error {
 			load.CheckChoice("preload (with "+fault.StartClients+")", s.Preload, load.PreloadExisting, load.PreloadNone))
 	}
 	return errors.Join(errs...)
+}
+
+// normalizePeriods validates the periods, and sets SampleTimes to their bounds.
+func (s *Scenario) normalizePeriods() error {
+	s.SampleTimes = nil
+	for index, period := range s.Expect.Periods {
+		start, end := period.Start.Duration, period.End.Duration
+		if start%time.Second != 0 || end%time.Second != 0 || start >= end || end > s.GetEnd() {
+			return fmt.Errorf("expect.periods.%d has start %v and end %v, expected ascending whole seconds up to %v",
+				index, start, end, s.GetEnd())
+		}
+		if period.MinPeakShare > 0 && s.Peak == 0 {
+			return fmt.Errorf("expect.periods.%d has min_peak_share, but peak is 0", index)
+		}
+		s.SampleTimes = append(s.SampleTimes, start, end)
+	}
+	slices.Sort(s.SampleTimes)
+	s.SampleTimes = slices.Compact(s.SampleTimes)
+	return nil
 }
 
 // FindClientStart returns the scenario's first fault of kind start-clients, or nil.

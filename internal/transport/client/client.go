@@ -42,6 +42,7 @@ type Options struct {
 type Stats struct {
 	DatagramRequestCount, TLSRequestCount uint64 // record requests
 	RetransmissionCount                   uint64 // messages
+	PacketCount                           uint64 // datagrams
 	DialCount                             uint64
 }
 
@@ -151,6 +152,7 @@ func (c *Client) unlock() {
 		})
 	}
 	if output != nil && !c.isClosed {
+		c.stats.PacketCount += uint64(output.Len())
 		c.transmissions.Add(1)
 		defer c.transmissions.Done()
 	}
