@@ -142,10 +142,9 @@ func (h *healthEstimator) recordRoundTrip(now, sample time.Duration) {
 
 func (h *healthEstimator) recordQueueingDelay(now, sample time.Duration) {
 	if base := time.Duration(h.baseRoundTrip.Load()); base == 0 {
-		// An idle client may have no other sample than the one that has seeded the average.
-		base = min(time.Duration(h.roundTrip.Load()), sample)
-		h.baseRoundTrip.Store(int64(base))
-		h.queueingDelay = sample - base
+		h.baseRoundTrip.Store(int64(sample))
+		// An idle client may have nothing else to compare with than the seed of the average.
+		h.queueingDelay = max(sample-time.Duration(h.roundTrip.Load()), 0)
 	} else {
 		h.queueingDelay = max(sample-base, time.Microsecond)
 		gain := min(float64(now-h.sampledAt)/float64(baseRoundTripRiseTime), 0.25)
