@@ -57,7 +57,6 @@ type scheduler struct {
 	engine        *Engine
 	limits        Limits
 	queueingDelay atomic.Int64 // the latest plan's round-trip time above rpc.Health.MinRoundTrip
-	hasBacklog    atomic.Bool  // that plan's members confirm the queue
 	batcher
 
 	mutex          sync.Mutex // also guards the fields of each job that say so
@@ -103,9 +102,6 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 	}
 	if latest != nil && !latest.isStarted && latest.readOptions.MaxValueBytes == o.Read.MaxValueBytes {
 		o.job, latest.operations = latest, append(latest.operations, o)
-		if latest.isQueued && o.calledAt < s.window.overloadedUntil {
-			s.queue = append(s.queue, latest) // It has the newest call again.
-		}
 		return
 	}
 	j := newJob(s.engine, o)
@@ -134,9 +130,9 @@ func (s *scheduler) getLoadLocked(now time.Duration) load {
 
 // hasFreeSlotLocked offers only a quarter of the slots while requests wait in long queues. The path is
 // then full, and more jobs in flight would only push each other's state out of the processor's cache.
-// A longer route looks like such a queue, so unless the servers confirm it, a job that has waited for a withheld slot gets it.
+// A longer route looks like such a queue, so a job that has waited for a withheld slot gets it.
 func (s *scheduler) hasFreeSlotLocked(now time.Duration, j *job) bool {
-	if time.Duration(s.queueingDelay.Load()) >= maxBatchDelay && (j.mayWaitForWithheldSlot(now) || s.hasBacklog.Load()) {
+	if time.Duration(s.queueingDelay.Load()) >= maxBatchDelay && j.mayWaitForWithheldSlot(now) {
 		return s.freeSlotCount > s.limits.SlotCount*3/4
 	}
 	return s.freeSlotCount > 0
@@ -182,17 +178,10 @@ func (s *scheduler) releaseSlotLocked(now time.Duration, j *job) {
 	}
 }
 
-// dequeueLocked removes one entry from the queue, and returns its job unless that has nothing to start.
-func (s *scheduler) dequeueLocked(now time.Duration) (j *job) {
-	oldest := s.queue[0]
-	isOldestDue := !oldest.isQueued || len(oldest.operations) == 0 || hasWaitedTooLong(now, oldest.operations[0])
-	if last := len(s.queue) - 1; now < s.window.overloadedUntil && !isOldestDue {
-		j = s.queue[last]
-		s.queue[last], s.queue = nil, s.queue[:last]
-	} else {
-		j = oldest
-		s.queue[0], s.queue = nil, s.queue[1:]
-	}
+// dequeueLocked removes the first entry from the queue, and returns its job unless that has nothing to start.
+func (s *scheduler) dequeueLocked(now time.Duration) *job {
+	j := s.queue[0]
+	s.queue[0], s.queue = nil, s.queue[1:]
 	if !j.isQueued {
 		return nil
 	}
@@ -200,9 +189,6 @@ func (s *scheduler) dequeueLocked(now time.Duration) (j *job) {
 	s.failOperationsLocked(j, func(o *Operation) error { return s.checkQueueTime(now, o) })
 	if len(j.operations) > 0 {
 		return j
-	}
-	if now < s.window.limitedUntil {
-		s.window.overloadedUntil = now + filterDuration
 	}
 	return nil
 }

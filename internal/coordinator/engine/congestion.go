@@ -2,15 +2,9 @@ package engine
 
 import "time"
 
-// This file keeps the excess of an overload in the clients. See journal/overloaded-servers.md.
-//
-// Refusing a request costs a server most of what answering it does, and a write that waits twice in a queue of
-// expiring requests hardly ever succeeds. So each client limits its jobs in flight while the servers' queues are long.
+// This file limits the reads that overtake the client's own upload. Overloaded servers need no window: see shedding.go.
 
 const (
-	// congestionDelay is the queueing delay above which the window shrinks. It is far above that
-	// at the peak load, and leaves a request time to be answered within minRequestTimeout.
-	congestionDelay = 200 * time.Millisecond
 	// minWindowSize leaves room for one more job while the other waits for a slow member.
 	minWindowSize = 2
 	// windowIncrement for each uncongested job lets the window grow by half in each round trip.
@@ -19,7 +13,7 @@ const (
 	windowLifetime = 3 * time.Second
 
 	// Datagrams have no congestion control, and an upload's TCP acknowledgements wait behind the replies that overtake it.
-	// So the window also shrinks if such a read queues for overtakingDelay while over maxOvertakingBytes may be in flight.
+	// So the window shrinks if such a read queues for overtakingDelay while over maxOvertakingBytes may be in flight.
 	overtakingDelay    = 40 * time.Millisecond
 	maxOvertakingBytes = 64 << 10
 )
@@ -28,9 +22,6 @@ const (
 type congestionWindow struct {
 	size                    float64
 	reducedAt, limitedUntil time.Duration
-	// The newest call starts first until overloadedUntil. Once calls time out in the queue,
-	// arrival order would only make every other call wait equally long.
-	overloadedUntil time.Duration
 }
 
 func (w *congestionWindow) isFull(now time.Duration, usedSlotCount int) bool {
@@ -48,21 +39,6 @@ func (w *congestionWindow) recordCongestion(now, startedAt time.Duration, operat
 	w.size = max(w.size/2, minWindowSize)
 	w.reducedAt = now
 	w.limitedUntil = now + windowLifetime
-}
-
-// isCongested reports whether the finished job has waited in the queue of a correct member.
-// A repair agent bounds its own load.
-func (e *execution) isCongested(now time.Duration) bool {
-	if now-e.startedAt <= congestionDelay || e.job.Load().readOptions.CatchUp != nil {
-		return false
-	}
-	congestedCount := 0
-	for _, s := range e.members {
-		if s.peer.GetSharedQueueingDelay(now) > congestionDelay {
-			congestedCount++
-		}
-	}
-	return congestedCount > e.view.clusterMap.Faults
 }
 
 // getOvertakingBytes returns the size of the finished read's value if that has queued beside an upload, and otherwise 0.

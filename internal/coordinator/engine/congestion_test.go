@@ -56,35 +56,6 @@ func (f *fixture) startCall(number int, timeout time.Duration, results *callResu
 	f.startOperation(first, timeout)
 }
 
-func TestOverloadedServersCompleteWritesAndAnswerReadsQuickly(t *testing.T) {
-	const timeout, duration = 4 * time.Second, 10 * time.Second
-	// Five calls need seven requests: one for each, a Store and a Commit.
-	const peakWriteCount = int(duration / slowServiceTime / 7)
-	for _, factor := range []time.Duration{2, 5} {
-		f := newSlowFixture(t)
-		interval := slowServiceTime * 7 / 5 / factor
-		var results callResults
-		for number := range int(2 * duration / interval) {
-			if number == int(duration/interval) {
-				results = callResults{}
-			}
-			f.startCall(number, timeout, &results)
-			f.runFor(interval)
-		}
-		if count := len(results.writes); count < peakWriteCount*8/10 {
-			t.Fatalf("at %d times the peak, %d writes succeeded, expected at least 80%% of %d", factor, count, peakWriteCount)
-		}
-		for name, latencies := range map[string][]time.Duration{"read": results.reads, "read of the hot record": results.hotReads} {
-			slices.Sort(latencies)
-			if median := latencies[len(latencies)/2]; median > 3*congestionDelay {
-				t.Errorf("at %d times the peak, the median %s took %v, expected at most %v", factor, name, median, 3*congestionDelay)
-			}
-		}
-		f.runFor(timeout)
-		f.requireReleased()
-	}
-}
-
 func TestCongestionFailsNoCallOfAClosedLoop(t *testing.T) {
 	f := newSlowFixture(t)
 	number := 0
@@ -107,37 +78,12 @@ func TestCongestionFailsNoCallOfAClosedLoop(t *testing.T) {
 	}
 }
 
-func TestOnlyOverBSlowMembersLimitAClient(t *testing.T) {
-	for slowCount, expected := range map[int]bool{2: false, 3: true} {
-		f := newFixture(t, DefaultLimits)
-		// The Store needs seven replies, and so ends just after the slow members have answered the read.
-		for member, link := range f.links {
-			link.alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
-				reply.HasBacklog = true
-				if member < slowCount || request.Kind == wire.KindStore {
-					return 2 * congestionDelay
-				}
-				return 0
-			}
-		}
-		f.startRead(DefaultTimeout)
-		requireEqual(t, "error", f.waitFor(f.startWrite(DefaultTimeout)), nil)
-		requireEqual(t, "whether the window applies", f.scheduler.window.isFull(f.now, minWindowSize), expected)
-		requireEqual(t, "whether it applies after its lifetime", f.scheduler.window.isFull(f.now+windowLifetime, DefaultLimits.SlotCount), false)
-	}
-}
-
 // s1core-1
 func TestLongerRouteFailsNoCall(t *testing.T) {
 	for _, rise := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
 		f := newFixture(t, DefaultLimits)
 		var addedDelay time.Duration
-		for member, link := range f.links {
-			link.alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
-				reply.HasBacklog = member < 2 // b members lie
-				return addedDelay
-			}
-		}
+		f.alterAllLinks(func(*wire.Request, *wire.Reply) time.Duration { return addedDelay })
 		const callCount = 2500
 		var results callResults
 		for number := range callCount {
@@ -190,12 +136,7 @@ func TestSecondRoundBesideAnUploadIsNoQueueing(t *testing.T) {
 // s2core-3: the rise looks like a queue, for which a saturated client withholds three quarters of its slots.
 func TestLongerRouteWithholdsNoNeededSlot(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
-	for member, link := range f.links {
-		link.alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
-			reply.HasBacklog = member < 2 // b members lie
-			return 250 * time.Millisecond
-		}
-	}
+	f.alterAllLinks(func(*wire.Request, *wire.Reply) time.Duration { return 250 * time.Millisecond })
 	const callCount = 8000 // About 300 are in flight.
 	var results callResults
 	for number := range callCount {

@@ -141,7 +141,6 @@ func dropEveryReply(*wire.Request, *wire.Reply) time.Duration { return dropReply
 func (l *mockLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 	l.queued = append(l.queued, request.Clone())
 	l.queued[len(l.queued)-1].ID = attempt.ID
-	l.queued[len(l.queued)-1].AsksBacklog = attempt.AsksBacklog
 	return nil
 }
 
@@ -156,7 +155,6 @@ func (l *mockLink) Flush() {
 		if request.Kind == wire.KindExchange {
 			reply.Map, reply.Control = request.Map, &wire.ControlReply{}
 		}
-		reply.HasBacklog = request.AsksBacklog && l.busyUntil-f.now > slowServiceTime
 		var delay time.Duration
 		if l.alter != nil {
 			delay = l.alter(request, reply)

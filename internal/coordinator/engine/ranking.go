@@ -43,7 +43,6 @@ type ranking struct {
 	memberCount                        int
 	responsive, disconnected, excluded quorum.Set
 	uploading                          quorum.Set // see rpc.Peer.IsUploading
-	backlogged                         quorum.Set // see rpc.Health.HasBacklog
 	hasMisses                          bool
 }
 
@@ -69,9 +68,6 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 		r.responsive.Add(member)
 	}
 	r.hasMisses = r.hasMisses || c.missScore > 0
-	if c.HasBacklog {
-		r.backlogged.Add(member)
-	}
 	if c.isUploading {
 		r.uploading.Add(member)
 	}
@@ -129,9 +125,6 @@ func (r *ranking) getQueueingDelay() (delay time.Duration) {
 	}
 	return delay / time.Duration(r.thresholds.Exclusion)
 }
-
-// hasBacklog reports whether a correct member has a queue of its own.
-func (r *ranking) hasBacklog() bool { return r.backlogged.Len() >= r.thresholds.Vouch }
 
 // isBehindUpload reports whether an upload occupies the client's link. Up to b members may merely have stopped reading.
 func (r *ranking) isBehindUpload() bool { return r.uploading.Len() >= r.thresholds.Vouch }

@@ -28,7 +28,6 @@ const (
 // recordQueueing follows the ranking of a saturated client.
 func (s *scheduler) recordQueueing(r *ranking) {
 	s.queueingDelay.Store(int64(r.getQueueingDelay()))
-	s.hasBacklog.Store(r.hasBacklog())
 	s.roundTimeout.Store(int64(r.chooseRoundTimeout()))
 }
 

@@ -38,7 +38,7 @@ type shedding struct {
 	priority wire.Priority
 	// Of the members with an outcome, busy has those whose latest one is a refusal.
 	answered, busy quorum.Set
-	awaited        quorum.Set    // members with a request that has not failed
+	pending        quorum.Set    // members with a request that has not failed
 	refusedAt      time.Duration // since when over b members are busy, or 0
 }
 
@@ -84,7 +84,7 @@ func (e *execution) startShedding(seed uint64) {
 // setPriority precedes the transmission of request. x+b members answer a read whichever b are faulty,
 // so its further first requests are redundant. Shedding those costs no call.
 func (e *execution) setPriority(member int, request *wire.Request) {
-	e.awaited.Add(member)
+	e.pending.Add(member)
 	request.Priority, request.IsRedundant = 0, false
 	if !request.Kind.IsLookup() || request.IsWriteBack || e.priority == 0 {
 		return
@@ -104,7 +104,7 @@ func (e *execution) recordAdmission(member int, err error) {
 	case errors.Is(err, rpc.ErrBusy) && e.priority != 0:
 		e.busy.Add(member)
 	default:
-		e.awaited.Remove(member)
+		e.pending.Remove(member)
 		return
 	}
 	e.answered.Add(member)
@@ -159,7 +159,7 @@ func (e *execution) isRetryPostponed() bool {
 	if e.priority == 0 {
 		return false
 	}
-	awaitsSilentMembers := e.awaited.Len() == len(e.members) && e.answered.Len() < e.countRequiredMembers()
+	awaitsSilentMembers := e.pending.Len() == len(e.members) && e.answered.Len() < e.countRequiredMembers()
 	isEarly := e.now-max(e.startedAt, e.retriedAt) < rpc.StallTime
 	return awaitsSilentMembers || (isEarly && e.isCutoffReported(wire.MaxCallPriority))
 }

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 const (
@@ -29,9 +30,11 @@ type fleetCall struct {
 	record                   *record
 }
 
-func newFleetScript(t testing.TB, seed uint64, serverCount, workstationCount int) *fleetScript {
-	layout := topology{faults: 2, groupSize: 10, serverCount: serverCount, partitionCount: 256}
-	s := &fleetScript{loadScript: newLoadScript(t, seed, layout, 0)}
+var fleetTopology = topology{faults: 2, groupSize: 10, serverCount: 12, partitionCount: 256}
+
+func newFleetScript(t *testing.T, layout topology) *fleetScript {
+	slowtest.SkipIfShort(t)
+	s := &fleetScript{loadScript: newLoadScript(t, 1, layout, 0)}
 	for _, server := range s.servers {
 		server.endpoint.replayCacheSize = 1 << 15
 	}
@@ -44,7 +47,7 @@ func newFleetScript(t testing.TB, seed uint64, serverCount, workstationCount int
 		s.runFor(2 * time.Millisecond)
 	}
 	s.runFor(time.Second)
-	for range workstationCount {
+	for range fleetSize {
 		w := s.attachTransport(s.addHost(pki.RoleClient, s.adminStore.CloneInMemory()))
 		for range s.servers {
 			w.roundTrips = append(w.roundTrips, s.drawUniformDuration(28*time.Millisecond))

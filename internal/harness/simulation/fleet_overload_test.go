@@ -1,10 +1,10 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
-
-	"pickett.example/maskstore/internal/testutil/slowtest"
 )
 
 // These tests scale a fleet down by five: 5,000 workstations call twelve servers that serve about 500 calls a second.
@@ -47,25 +47,129 @@ func (s *fleetScript) expectControlledSurge(f surgeFigures, minGoodput, minEditS
 	s.expectAtMost("the p99 of the admitted reads", f.during.readP99, maxReadSeconds)
 	s.expectAtMost("the p99 of the time until a refusal", f.during.failureP99, 1)
 	s.expectAtMost("the packets of a call over the healthy ones", f.during.packetsPerCall/f.before.packetsPerCall, 1.3)
+	s.expectRecovery(f)
+}
+
+func (s *fleetScript) expectRecovery(f surgeFigures) {
+	s.t.Helper()
 	s.expectAtMost("the dials of a call", f.during.dialsPerCall, 0.001)
 	s.expectAtMost("the share of failed calls afterwards", f.after.failedShare, 0)
 	s.expectAtMost("the read p99 afterwards over the healthy one", f.after.readP99/f.before.readP99, 2)
 }
 
 func TestFleetKeepsItsGoodputInASurge(t *testing.T) {
-	slowtest.SkipIfShort(t)
+	t.Parallel()
 	for _, test := range []struct{ multiple, minGoodput, minEditShare, maxReadSeconds float64 }{
 		{2, 0.9, 0.8, 0.2}, {5, 0.6, 0.67, 0.4},
 	} {
-		s := newFleetScript(t, 1, 12, fleetSize)
+		s := newFleetScript(t, fleetTopology)
 		s.limitProcessors()
 		s.expectControlledSurge(s.runSurge(test.multiple), test.minGoodput, test.minEditShare, test.maxReadSeconds)
 	}
 }
 
-func TestFleetLosesNoCallNearItsCapacity(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	s := newFleetScript(t, 1, 12, fleetSize)
+// This shows that the model can collapse. Calls have no priority until the map requires release 0.8.0.
+func TestFleetCollapsesWithoutPriorities(t *testing.T) {
+	t.Parallel()
+	layout := fleetTopology
+	layout.isBeforeRelease8 = true
+	s := newFleetScript(t, layout)
 	s.limitProcessors()
-	s.expectAtMost("the share of failed calls", s.runSurge(0.9).during.failedShare, 0.001)
+	s.runPhase(2*fleetCapacity, 2*time.Second)
+	late := s.runPhase(2*fleetCapacity, time.Second)
+	s.runPhase(fleetBaseRate, 2*time.Second)
+	timelyCount := 0
+	for _, call := range late.calls {
+		if call.isDone && !call.isFailed && call.duration < 2*time.Second {
+			timelyCount++
+		}
+	}
+	s.expectAtMost("the share of the capacity that succeeds within 2 s", float64(timelyCount)/fleetCapacity, 0.5)
+}
+
+func TestFleetLosesNoCallNearItsCapacityBesideBusyLiars(t *testing.T) {
+	t.Parallel()
+	for _, liarCount := range []int{0, 2} {
+		s := newFleetScript(t, fleetTopology)
+		s.limitProcessors()
+		startLie(s.servers[:liarCount], claimBusy)
+		// The correct members serve the liars' share of the values too.
+		s.expectAtMost("the share of failed calls", s.runSurge(0.9-0.05*float64(liarCount)).during.failedShare, 0.001)
+	}
+}
+
+func TestFleetRecoversFromOverloadedLinks(t *testing.T) {
+	const timePerByte = 2800 * time.Nanosecond // It carries fleetCapacity.
+	// A short queue shows only as loss, which is a coarser signal.
+	for queueTime, minGoodput := range map[time.Duration]float64{30 * time.Millisecond: 0.35, 2 * time.Second: 0.65} {
+		t.Run(fmt.Sprint(queueTime), func(t *testing.T) {
+			t.Parallel()
+			s := newFleetScript(t, fleetTopology)
+			for _, server := range s.servers {
+				server.endpoint.uplink = bottleneck{timePerByte: timePerByte, queueBytes: int(queueTime / timePerByte)}
+			}
+			f := s.runSurge(2)
+			s.expectAtMost("the share of the capacity that is lost", 1-f.during.successesPerSecond/fleetCapacity, 1-minGoodput)
+			s.expectRecovery(f)
+		})
+	}
+}
+
+func TestFleetKeepsReadingBesideOverloadedDisks(t *testing.T) {
+	t.Parallel()
+	s := newFleetScript(t, fleetTopology)
+	for _, server := range s.servers {
+		server.endpoint.timePerStore = 16 * time.Millisecond // The disks take the edits of 750 calls a second.
+	}
+	f := s.runSurge(3)
+	s.expectAtMost("the share of failed calls", f.during.failedShare, 0.75*fleetEditShare)
+	s.expectAtMost("the read p99 over the healthy one", f.during.readP99/f.before.readP99, 2)
+	s.expectRecovery(f)
+}
+
+func TestFleetSparesTheServersBesideSilentSites(t *testing.T) {
+	t.Parallel()
+	layout := fleetTopology
+	layout.serverCount = 30
+	s := newFleetScript(t, layout)
+	before := s.runPhase(fleetBaseRate, 5*time.Second)
+	silent := s.servers[:layout.serverCount/3]
+	s.disconnectServers(dropMessage, silent...)
+	during := s.runPhase(fleetBaseRate, 25*time.Second)
+	s.finishCalls()
+	failedCount := 0
+	for _, call := range during.calls {
+		members := slices.DeleteFunc(s.getMembers(s.initialMap, call.record.id), func(member *server) bool {
+			return slices.Contains(silent, member)
+		})
+		if call.isFailed && len(members) >= s.thresholds.WriteQuorum {
+			failedCount++
+		}
+	}
+	f := during.summarize()
+	s.expectAtMost("the count of failed calls with a write quorum", float64(failedCount), 0)
+	s.expectAtMost("the packets of a call over the healthy ones", f.packetsPerCall/before.summarize().packetsPerCall, 1.3)
+	s.expectAtMost("the dials of a call", f.dialsPerCall, 0.001)
+}
+
+// Anyone on the path can forge a refusal, also of a request that the server executes. The checker sees every outcome.
+func TestForgedRefusalsCostOnlyAvailability(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		for _, server := range s.servers {
+			server.endpoint.selectLie = func() transportLie { return drawElement(s.random, claimBusy, "", "", "") }
+		}
+		for range 200 {
+			r := drawElement(s.random, s.records...)
+			s.workstation.newCopy(r, s.newRepetition(r, true), nil).start(operationTimeout)
+			s.startOperation()
+			s.runFor(150 * time.Millisecond)
+		}
+		s.runFor(operationTimeout)
+		if s.failureCount == 0 {
+			t.Errorf("seed %d: no call was refused", s.seed)
+		}
+		startLie(s.servers, "")
+		s.runFor(time.Second)
+		s.expectAtMost("the count of failures afterwards", s.runAtRate(10, 5*time.Second).failureCount, 0)
+	})
 }

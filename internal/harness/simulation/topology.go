@@ -31,6 +31,7 @@ type topology struct {
 	partitionCount   int
 	ballotEpoch      uint64
 	allowsAmendments bool
+	isBeforeRelease8 bool // although it has ballots
 }
 
 // initialMaps caches one map for each topology, because signing costs as much as a hundred messages.
@@ -54,7 +55,9 @@ func (t topology) getInitialMap() *cluster.Map {
 	spec := cluster.Map{ClusterID: "simulation", Epoch: 1, Faults: t.faults, GroupSize: t.groupSize, PartitionCount: t.partitionCount}
 	spec.BallotEpoch = t.ballotEpoch
 	spec.AllowsAmendments = t.allowsAmendments
-	spec.Release8Epoch = t.ballotEpoch
+	if !t.isBeforeRelease8 {
+		spec.Release8Epoch = t.ballotEpoch
+	}
 	for index := range t.serverCount {
 		spec.Servers = append(spec.Servers, t.describeServer(index))
 	}

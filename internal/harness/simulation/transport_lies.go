@@ -22,6 +22,7 @@ const (
 	replaceCookies  transportLie = "replace-cookies" // with invalid ones, in retry frames
 	claimWrongMap   transportLie = "claim-wrong-map"
 	claimOverload   transportLie = "claim-overload"
+	claimBusy       transportLie = "claim-busy"       // without authentication, and may execute the request all the same
 	stallHandshakes transportLie = "stall-handshakes" // and ignores datagrams
 	withholdGrants  transportLie = "withhold-grants"  // and rejects cookies
 	expireGrants    transportLie = "expire-grants"    // at once, and rejects cookies
@@ -30,7 +31,7 @@ const (
 
 var transportLies = []transportLie{
 	rejectCookies, ignoreDatagrams, claimOversize, claimDelay, requestRetry, replaceCookies,
-	claimWrongMap, claimOverload, stallHandshakes, withholdGrants, expireGrants, evictClients,
+	claimWrongMap, claimOverload, claimBusy, stallHandshakes, withholdGrants, expireGrants, evictClients,
 }
 
 func (e *endpoint) drawLie() transportLie {
@@ -46,6 +47,12 @@ func (e *endpoint) lieAboutDatagram(data []byte, source netip.AddrPort) bool {
 	case rejectCookies, withholdGrants, expireGrants:
 		request, _ := datagram.ParsePacket(data)
 		e.sendDatagram(datagram.NewRejection(request.ID), source)
+	case claimBusy:
+		request, _ := datagram.ParsePacket(data)
+		e.sendDatagram(datagram.AppendBusyReply(nil, request.ID, 1), source)
+		if e.server.sim.drawBool(0.5) {
+			return false
+		}
 	case ignoreDatagrams, stallHandshakes, evictClients:
 	default:
 		return false

@@ -23,7 +23,12 @@ func TestTransportChecksACorrectMemberAmongStoppedOnes(t *testing.T) {
 				s.disconnectServers(action, members[1:]...)
 				s.runFor(2 * operationTimeout)
 				if isBlocked {
+					// Three silent members look like an outage of a third of the sites, in which clients must not dial.
 					s.blockDatagrams(members[0])
+					s.expectAtMost("the count of dials for the first writes", s.runAtRate(1, 25*time.Second).dialCount, 0)
+					for range 2 {
+						s.measureWrite(0)
+					}
 				} else {
 					discardCookieKey(members[0])
 				}

@@ -50,7 +50,7 @@ const (
 	fieldWriteRate
 	fieldHasReaders
 	fieldClocks
-	fieldHasBacklog
+	_ // Servers of release 0.7.0 set this one only after Request.AsksBacklog.
 	fieldMissedWrites
 	fieldHasOutsideCopies
 	fieldHeldSerial
@@ -110,7 +110,6 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.Clocks != Clocks{}, fieldClocks)
 	fields.addIf(r.HeldSerial != 0, fieldHeldSerial)
 	fields.addIf(r.AbsentSerial != 0, fieldAbsentSerial)
-	fields.addIf(r.HasBacklog, fieldHasBacklog)
 	fields.addIf(r.HasOutsideCopies, fieldHasOutsideCopies)
 	fields.addIf(r.Kind == KindList && r.Control != nil && len(r.Control.MissedWrites) > 0, fieldMissedWrites)
 	return fields
@@ -225,7 +224,6 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 		r.HasReaders = fields.contains(fieldHasReaders)
 		r.IsHot = fields.contains(fieldIsHot)
 		r.HasOutsideCopies = fields.contains(fieldHasOutsideCopies)
-		r.HasBacklog = fields.contains(fieldHasBacklog)
 		r.HasPage = fields.contains(fieldHasPage)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}

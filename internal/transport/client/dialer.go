@@ -53,9 +53,6 @@ type dialer struct {
 	nextDepositAt   time.Duration             // see checkReachabilityLocked
 	checkDialedAt   time.Duration             // see dialInOutageLocked
 	seriesStartedAt time.Duration             // see recordCheckLocked
-	nextExemptionAt time.Duration             // see recordCheckLocked
-	isCheckExempt   bool                      // likewise, for the latest check
-	startupEndsAt   time.Duration             // see startupTime
 	renewalDialedAt time.Duration             // of the last background dial
 	// isReplacementInterrupted means that the last dial for a rejected cookie ended before the server had seen the client's certificate.
 	isReplacementInterrupted bool
@@ -184,7 +181,7 @@ func (r *route) holdsOnlyLookups() bool {
 func (r *route) dialLocked(now time.Duration, reason dialReason) {
 	switch reason {
 	case dialCheck:
-		r.recordCheckLocked(now)
+		r.client.recordCheckLocked(now)
 	case dialBackground:
 		r.client.dialer.renewalDialedAt = now
 	}

@@ -81,7 +81,6 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	}
 	numbered := *request
 	numbered.ID, numbered.Deadline = attempt.ID, min(attempt.Deadline-now, datagram.MaxMessageAge)
-	numbered.AsksBacklog = attempt.AsksBacklog
 	numbered.Priority = 0 // The envelope has it.
 	if now >= r.reportsMutedUntil {
 		numbered.QueueingDelay = attempt.QueueingDelay

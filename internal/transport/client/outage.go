@@ -15,9 +15,6 @@ import (
 // secondCheckDelay lets an operation meet the default deadline behind a new firewall if the first dialed member has stopped.
 const secondCheckDelay = 5 * time.Second
 
-// For startupTime after an outage, an unanswered probe leads to another instead of a dial.
-const startupTime = 8 * time.Second
-
 // hasRecentContactLocked reports whether a server has answered since the probes that are now overdue were sent.
 func (c *Client) hasRecentContactLocked(now time.Duration) bool {
 	return now-c.contactAt < minProbeTimeout
@@ -29,9 +26,6 @@ func (c *Client) dialInOutageLocked(now time.Duration) {
 		return
 	}
 	if candidates := c.listStalledRoutesLocked(now); len(candidates) > 0 {
-		if c.dialer.isCheckExempt {
-			c.dialer.nextExemptionAt = now + checkDialInterval
-		}
 		candidates[0].dialLocked(now, dialCheck)
 	}
 }
@@ -41,7 +35,7 @@ func (c *Client) dialInOutageLocked(now time.Duration) {
 func (c *Client) getNextOutageDialTimeLocked() time.Duration {
 	dialCount := c.Thresholds.GroupSize - c.Thresholds.WriteQuorum + 2
 	switch startedAt, checkedAt := c.dialer.seriesStartedAt, c.getLastCheckTimeLocked(); {
-	case checkedAt == 0, c.dialer.isCheckExempt:
+	case checkedAt == 0:
 		return 0
 	case checkedAt == startedAt:
 		return checkedAt + secondCheckDelay
@@ -61,11 +55,7 @@ func (c *Client) getLastCheckTimeLocked() time.Duration {
 }
 
 // recordCheckLocked follows the dial of a check. One that follows a minute without any starts a series.
-// The check of a server that is silent while others answer says nothing about a later outage, so the first
-// dial of that outage does not wait for it. Liars can imitate this, so it applies to one such dial a minute.
-func (r *route) recordCheckLocked(now time.Duration) {
-	c := r.client
-	c.dialer.isCheckExempt = r.silentAloneSince != 0 && c.hasRecentContactLocked(now) && now >= c.dialer.nextExemptionAt
+func (c *Client) recordCheckLocked(now time.Duration) {
 	if checkedAt := c.getLastCheckTimeLocked(); checkedAt == 0 || now-checkedAt >= time.Minute {
 		c.dialer.seriesStartedAt = now
 	}
@@ -76,10 +66,6 @@ func (r *route) recordCheckLocked(now time.Duration) {
 // outage, so they show no firewall. Without it, every client would dial b+1 servers while those catch up.
 // A lying server can cause it only once in recheckInterval, which leaves the next checks time to finish.
 func (c *Client) cancelChecksLocked(now time.Duration) {
-	// After a failed dial the servers were down, and the others are probably still starting. A liar gets that delay only once a minute.
-	if d := &c.dialer; d.checkDialedAt > c.contactAt && (d.startupEndsAt == 0 || now >= d.startupEndsAt+checkDialInterval) {
-		d.startupEndsAt = now + startupTime
-	}
 	for _, r := range c.watched {
 		if r.cancelCheckLocked() {
 			r.nextCheckAt = 0

@@ -152,8 +152,6 @@ func (r *route) expireProbeLocked(now time.Duration) {
 	r.probeDueAt, r.checkedConnection = 0, nil
 	switch {
 	case !r.isUsable.Load():
-	case checked == nil && now < c.dialer.startupEndsAt:
-		r.nextCheckAt = 0
 	case checked == nil:
 		r.unreachableSince = cmp.Or(r.unreachableSince, now)
 		if r.isFirewallLikelyLocked(now) {

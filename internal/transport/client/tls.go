@@ -153,7 +153,6 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	}
 	numbered := *request
 	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
-	numbered.AsksBacklog = attempt.AsksBacklog
 	numbered.Deadline = t.serverClock.ConvertDeadline(attempt.Deadline)
 	if request.Kind != wire.KindCommit {
 		t.expectReply(request)

@@ -19,8 +19,6 @@ const (
 	MaxReportAge = 100 * time.Millisecond
 	// baseRoundTripRiseTime is the time in which the shortest round trip follows a change to a longer route.
 	baseRoundTripRiseTime = 2 * time.Minute
-	// backlogQueryDelay is the queueing delay above which lookups ask whether the server has a backlog.
-	backlogQueryDelay = 50 * time.Millisecond
 )
 
 // Health is a snapshot of a Peer. Its times are values of the Peer's clock.
@@ -28,8 +26,6 @@ type Health struct {
 	Connected bool
 	IsLossy   bool // see LinkLossy
 	IsUntried bool // see LinkUntried
-	// HasBacklog is wire.Reply.HasBacklog of the latest lookup.
-	HasBacklog bool
 	// LossPercent is the share of the latest Ticket requests that were lost, or whose replies were. It is 0 if there were few.
 	LossPercent int32
 	// RoundTrip and RoundTripDeviation are moving averages over the lookups (Read, Query and Fetch),
@@ -54,7 +50,6 @@ func (h Health) GetTimeout() time.Duration {
 type healthEstimator struct {
 	roundTrip, roundTripDeviation, minRoundTrip atomic.Int64
 	baseRoundTrip, lastReplyAt, waitingSince    atomic.Int64
-	hasBacklog                                  atomic.Bool
 	ticketRoundTrip                             atomic.Int64
 	ticketLoss                                  ticketLossMeter
 
@@ -70,7 +65,6 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 		Connected:          state >= LinkConnected,
 		IsLossy:            state == LinkLossy,
 		IsUntried:          state == LinkUntried,
-		HasBacklog:         h.hasBacklog.Load(),
 		LossPercent:        h.ticketLoss.lossPercent.Load(),
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),

@@ -46,8 +46,6 @@ type Attempt struct {
 	Deadline time.Duration
 	// QueueingDelay replaces Request.QueueingDelay.
 	QueueingDelay time.Duration
-	// AsksBacklog replaces Request.AsksBacklog.
-	AsksBacklog bool
 	// IsBehindUpload marks a lookup that a connection would deliver only after over wire.MaxSmallValueBytes of unanswered values.
 	// The Link may send it in a datagram, even in LinkConnected.
 	IsBehindUpload bool

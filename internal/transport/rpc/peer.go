@@ -123,7 +123,6 @@ func (p *Peer) SendValue(
 	defer p.mutex.Unlock()
 	timeout += GetTransferTime(p.largeBytes + largeBytes)
 	attempt := Attempt{QueuedAt: now, Deadline: now + max(timeout, maxTimeout), QueueingDelay: p.health.getQueueingDelay(now)}
-	attempt.AsksBacklog = IsLookup(request.Kind) && p.health.queueingDelay > backlogQueryDelay
 	attempt.IsBehindUpload = mayOvertake && p.isUploading.Load()
 	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
 		attempt.Deadline += writeGracePeriod
@@ -187,17 +186,6 @@ func (p *Peer) IsUploading() bool { return p.isUploading.Load() }
 
 // Health takes no lock.
 func (p *Peer) Health() Health { return p.health.getHealth(p.State()) }
-
-// GetSharedQueueingDelay returns how long the latest lookup has waited in queues. It returns 0 if that was not just now,
-// if one of this client's large transfers may be the cause, or if the server had no backlog: a longer route adds delay too.
-func (p *Peer) GetSharedQueueingDelay(now time.Duration) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.health.hasBacklog.Load() || p.largeBytes > 0 || int64(now) < p.downlink.large.busyUntil.Load() {
-		return 0
-	}
-	return p.health.getQueueingDelay(now)
-}
 
 // Close transmits what is queued until ctx ends, closes the Link, and returns after the last ReplyHandler call.
 func (p *Peer) Close(ctx context.Context) {

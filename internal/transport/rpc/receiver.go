@@ -98,9 +98,6 @@ func (r receiver) acceptReplyLocked(now time.Duration, c *call, reply *wire.Repl
 	// A call that was queued after its reply arrived can match only if the server guessed its ID.
 	if IsLookup(c.kind) && c.queuedAt < now {
 		r.health.recordRoundTrip(now, now-c.queuedAt)
-		if r.health.hasBacklog.Load() != reply.HasBacklog { // An atomic store costs more than a load.
-			r.health.hasBacklog.Store(reply.HasBacklog)
-		}
 	}
 	if c.kind == wire.KindTicket && c.queuedAt < now {
 		r.health.recordTicketRoundTrip(now - c.queuedAt)

@@ -29,7 +29,6 @@ type acceptedConnection struct {
 	lastReadAt   atomic.Int64
 	isInBatch    atomic.Bool // the reader will flush
 	isUnflushed  atomic.Bool // listed in listener.unflushed
-	asksBacklog  atomic.Bool // some request has asked, so the client can decode the answer
 	hasLongQueue atomic.Bool // more than maxUnsentReplyBytes were unsent at some time since the last wait
 
 	delivery deliveryProgress // guarded by replyBudget.evictionMutex
@@ -56,9 +55,6 @@ func (a *acceptedConnection) Respond(reply *wire.Reply) {
 	}
 	if reply.Status == wire.StatusOverloaded {
 		a.listener.Counters.OverloadedCount.Add(1)
-	}
-	if a.asksBacklog.Load() {
-		reply = a.listener.backlog.annotateReply(time.Duration(a.lastReadAt.Load()), reply)
 	}
 	a.enqueue(reply.ID, func(queue []byte) []byte {
 		if extended := wire.AppendReply(queue, reply); len(extended)-len(queue) <= wire.MaxFrameBytes {
@@ -173,9 +169,6 @@ func (a *acceptedConnection) submitRequest(request *wire.Request, requestBytes i
 	}
 	if now < a.reportsIgnoredUntil {
 		request.QueueingDelay = 0
-	}
-	if request.AsksBacklog {
-		a.asksBacklog.Store(true)
 	}
 	result := a.listener.handleRequest(call{
 		sender: a, principal: access.NewPrincipal(a.Session.Identity), clientNumber: a.number,

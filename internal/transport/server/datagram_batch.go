@@ -81,7 +81,6 @@ func (b *datagramBatch) HandleDatagram(data []byte, path udp.Path) {
 func (b *datagramBatch) EndBatch() {
 	s := b.server
 	s.Counters.ReceivedCount.Add(b.datagramCount)
-	s.backlog.recordBatch(s.clock.Now(), b.datagramCount >= udp.MaxBatchCount)
 	b.datagramCount = 0
 	s.finishBatch(&b.requestCount)
 	s.sendReplies(b.responders, &b.output)
@@ -179,9 +178,6 @@ func (b *datagramBatch) handleMessage(r *datagramResponder, payload []byte, age 
 			if request.Control != nil {
 				request.Control.Accusations = nil
 			}
-		}
-		if request.AsksBacklog {
-			r.asksBacklog.Store(true)
 		}
 		request.Priority = min(r.priority, wire.MaxCallPriority)
 		c.requestBytes = b.requests[index].byteCount

@@ -27,7 +27,6 @@ type datagramResponder struct {
 	replyLimit   int // for the replies and follow-ups; control frames may exceed it
 	// chargedBytes is the part of replyBytes that finishRequest has reported.
 	chargedBytes atomic.Int32
-	asksBacklog  atomic.Bool
 
 	mutex      sync.Mutex
 	replyBytes atomic.Int32 // queued or sent; written under mutex
@@ -40,9 +39,6 @@ func (r *datagramResponder) Respond(reply *wire.Reply) {
 		r.server.Counters.OverloadedCount.Add(1)
 	} else if reply.Kind == wire.KindStore && reply.Status != wire.StatusPreempted {
 		r.server.recordStoreTime(r.server.clock.Now() - r.receivedAt)
-	}
-	if r.asksBacklog.Load() {
-		reply = r.server.backlog.annotateReply(r.receivedAt, reply)
 	}
 	minBytes := len(reply.Value) + len(reply.Table) // A reply that is far too large is not even encoded.
 	if reply.Control != nil {

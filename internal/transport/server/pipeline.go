@@ -78,7 +78,6 @@ type pipeline struct {
 	Admission      *admission.Controller
 	Shedder        admission.Shedder
 	Counters       Counters
-	backlog        backlogMeter
 	warnings       rate.Sometimes // remote hosts must not be able to fill the log
 
 	storeCount, repeatedCount atomic.Uint64 // see admission.Totals
