@@ -95,14 +95,14 @@ func (s *fleetScript) countPackets() (packetCount int) {
 // runPhase returns before its last calls have ended. See finishCalls.
 func (s *fleetScript) runPhase(callsPerSecond float64, duration time.Duration) fleetPhase {
 	callCount, packetCount, dialCount := len(s.calls), s.countPackets(), s.counts[CountDials]
-	for end := s.now + duration; s.now < end; s.startCall() {
+	for end := s.now + duration; s.now < end && s.violation == nil; s.startCall() {
 		s.runFor(time.Duration(s.random.ExpFloat64() / callsPerSecond * float64(time.Second)))
 	}
 	return fleetPhase{s.calls[callCount:], duration, s.countPackets() - packetCount, s.counts[CountDials] - dialCount}
 }
 
 func (s *fleetScript) finishCalls() {
-	for slices.ContainsFunc(s.calls, func(call *fleetCall) bool { return !call.isDone }) {
+	for s.violation == nil && slices.ContainsFunc(s.calls, func(call *fleetCall) bool { return !call.isDone }) {
 		s.runFor(100 * time.Millisecond)
 	}
 }

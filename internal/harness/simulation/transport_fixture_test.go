@@ -71,7 +71,7 @@ func (s *loadScript) measureTraffic(run func()) traffic {
 // runAtRate starts operations at even intervals.
 func (s *loadScript) runAtRate(perSecond int, duration time.Duration) traffic {
 	return s.measureTraffic(func() {
-		for deadline := s.now + duration; s.now < deadline; s.runFor(time.Second / time.Duration(perSecond)) {
+		for deadline := s.now + duration; s.now < deadline && s.violation == nil; s.runFor(time.Second / time.Duration(perSecond)) {
 			s.startOperation()
 		}
 	})
