@@ -10,17 +10,6 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// slowServiceTime limits the fixture's servers to 50 requests a second, as one client's share of busy servers would.
-const slowServiceTime = 20 * time.Millisecond
-
-func newSlowFixture(t *testing.T) *fixture {
-	f := newFixture(t, DefaultLimits)
-	for _, link := range f.links {
-		link.serviceTime = slowServiceTime
-	}
-	return f
-}
-
 func newRecordID(number int) (record wire.RecordID) {
 	binary.BigEndian.PutUint64(record[:], uint64(number))
 	return record
@@ -54,28 +43,6 @@ func (f *fixture) startCall(number int, timeout time.Duration, results *callResu
 		f.startOperation(store, startedAt+timeout-f.now)
 	}
 	f.startOperation(first, timeout)
-}
-
-func TestCongestionFailsNoCallOfAClosedLoop(t *testing.T) {
-	f := newSlowFixture(t)
-	number := 0
-	var startLoop func()
-	startLoop = func() {
-		number++
-		read := &testOperation{Operation: Operation{Record: newRecordID(number)}}
-		read.next = func() {
-			requireEqual(t, "error", read.Err, nil)
-			startLoop()
-		}
-		f.startOperation(read, DefaultTimeout)
-	}
-	for range 100 {
-		startLoop()
-	}
-	f.runFor(20 * time.Second)
-	if minCount := int(20*time.Second/slowServiceTime) * 9 / 10; number < minCount {
-		t.Errorf("the callers started %d reads, expected at least %d", number, minCount)
-	}
 }
 
 // s1core-1

@@ -49,7 +49,9 @@ type fixture struct {
 
 var roundTripsMilliseconds = []time.Duration{2, 5, 9, 12, 16, 19, 23, 26, 30}
 
-func newFixture(t *testing.T, limits Limits) *fixture {
+func newFixture(t *testing.T, limits Limits) *fixture { return newFixtureWithMap(t, limits, 0) }
+
+func newFixtureWithMap(t *testing.T, limits Limits, release8Epoch uint64) *fixture {
 	f := &fixture{t: t, now: time.Hour, requestCounts: map[wire.Kind]int{}}
 	f.setValue([]byte("old"))
 	var servers []cluster.Server
@@ -60,6 +62,7 @@ func newFixture(t *testing.T, limits Limits) *fixture {
 	f.Engine = New(Options{
 		Store: cluster.NewMemoryStore(must(cluster.SignMap(cluster.Map{
 			ClusterID: "test", Epoch: 1, Faults: 2, GroupSize: 9, PartitionCount: 1, RecordIDCheck: make([]byte, sha256.Size), Servers: servers,
+			BallotEpoch: release8Epoch, Release8Epoch: release8Epoch,
 		}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))),
 		Clock: f, Random: rand.New(rand.NewPCG(1, 1)).Uint64, Logger: slog.New(slog.DiscardHandler), Limits: limits,
 		Go: func(task func()) { f.AfterFunc(0, task) }, Yield: func(resume func()) { f.AfterFunc(0, resume) },
@@ -129,6 +132,7 @@ type mockLink struct {
 	roundTrip time.Duration
 	// serviceTime is the server's CPU time for one request, and busyUntil is the end of its queue.
 	serviceTime, busyUntil time.Duration
+	cutoff                 wire.Priority // the lowest that the server sheds, or 0
 	// alter, if set, may change a reply. It returns a further delay, or dropReply.
 	alter  func(*wire.Request, *wire.Reply) time.Duration
 	queued []*wire.Request
@@ -148,6 +152,13 @@ func (l *mockLink) Flush() {
 	f := l.fixture
 	for _, request := range l.queued {
 		f.requestCounts[request.Kind]++
+		if cutoff := l.cutoff; request.Priority.IsShedAt(cutoff) {
+			f.AfterFunc(l.roundTrip, func() {
+				l.receiver.HandleCutoff(f.now, cutoff)
+				l.receiver.HandleFailure(request.ID, request.ID, rpc.ErrBusy)
+			})
+			continue
+		}
 		reply := &wire.Reply{Kind: request.Kind, ID: request.ID, Committed: f.version, ValueBytes: uint32(len(f.value))}
 		if request.ValueChoice == wire.ValueHighest && len(f.value) <= request.GetValueLimit() {
 			reply.ValueVersion, reply.Value = f.version, f.value

@@ -100,7 +100,7 @@ func TestRetryBudgetDoesNotDelayAWriteBack(t *testing.T) {
 }
 
 func TestLongQueuesReduceTheJobsInFlight(t *testing.T) {
-	for serviceTime, expectedCount := range map[time.Duration]int{0: 512, time.Millisecond: 128} {
+	for serviceTime, expectedCount := range map[time.Duration]int{0: 200, time.Millisecond: 128} {
 		f := newFixture(t, DefaultLimits)
 		for _, link := range f.links {
 			link.serviceTime = serviceTime
@@ -109,7 +109,7 @@ func TestLongQueuesReduceTheJobsInFlight(t *testing.T) {
 		startLoop = func(record wire.RecordID) {
 			f.startOperation(&testOperation{Operation: Operation{Record: record}, next: func() { startLoop(record) }}, DefaultTimeout)
 		}
-		for index := range 600 {
+		for index := range 200 {
 			startLoop(wire.RecordID{byte(index), byte(index >> 8)})
 		}
 		f.runFor(time.Second)

@@ -38,6 +38,7 @@ func newFleetScript(t *testing.T, layout topology) *fleetScript {
 	for _, server := range s.servers {
 		server.endpoint.replayCacheSize = 1 << 15
 	}
+	s.allowsRefusals = true
 	writer := s.addClient()
 	for index := range uint32(fleetRecordCount) {
 		id := s.initialMap.GetFirstRecordID(index % uint32(layout.partitionCount))

@@ -155,6 +155,7 @@ func TestFleetSparesTheServersBesideSilentSites(t *testing.T) {
 // Anyone on the path can forge a refusal, also of a request that the server executes. The checker sees every outcome.
 func TestForgedRefusalsCostOnlyAvailability(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
+		s.allowsRefusals = true
 		for _, server := range s.servers {
 			server.endpoint.selectLie = func() transportLie { return drawElement(s.random, claimBusy, "", "", "") }
 		}

@@ -161,6 +161,7 @@ type settings struct {
 	segmentBytes       int
 	retention          time.Duration
 	maxPendingCount    int
+	allowsRefusals     bool // more than b members may shed a call
 	skipsMaintenance   bool // of the servers, which would take most of the time of a long script
 	// refusesBatches makes repair read every record by vote, as it does those with large values.
 	refusesBatches   bool
