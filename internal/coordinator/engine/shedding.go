@@ -27,6 +27,8 @@ const (
 	severeRefusalTime = 150 * time.Millisecond
 	mildRefusalTime   = 600 * time.Millisecond
 
+	// In an overload, the last member may take queueSpreadFactor times as long as the first b+1.
+	queueSpreadFactor = 3
 	// replyPollInterval is how often a postponed repetition checks for replies.
 	replyPollInterval = 20 * time.Millisecond
 )
@@ -39,6 +41,7 @@ type shedding struct {
 	// Of the members with an outcome, busy has those whose latest one is a refusal.
 	answered, busy quorum.Set
 	pending        quorum.Set    // members with a request that has not failed
+	answerTime     time.Duration // until over b members had answered
 	refusedAt      time.Duration // since when over b members are busy, or 0
 }
 
@@ -107,6 +110,9 @@ func (e *execution) recordAdmission(member int, err error) {
 		e.pending.Remove(member)
 		return
 	}
+	if e.answered.Len() <= e.view.clusterMap.Faults {
+		e.answerTime = e.now - e.startedAt
+	}
 	e.answered.Add(member)
 	if e.busy == 0 || e.busy.Len() <= e.view.clusterMap.Faults {
 		e.refusedAt = 0
@@ -166,20 +172,18 @@ func (e *execution) isRetryPostponed() bool {
 
 // postponeRepetition returns when to consider a repetition again, or 0 if one is allowed now.
 //
-// An idle client's timeouts date from before an overload, and only replies tell it of one. So until
-// rpc.StallTime, a call repeats nothing before over b members have answered, nor if those shed.
-// Overloaded members get no probes either, because they cannot shed those.
+// An idle client's timeouts date from before an overload, and only replies tell it of one. So until rpc.StallTime, a
+// call repeats nothing before over b members have answered. If those shed, the other replies are probably
+// in a queue too, and it waits longer. Such members get no probes either.
 func (e *execution) postponeRepetition(repetition *rpc.Repetition) time.Duration {
-	stallsAt, isOverloaded := repetition.StallsAt, e.isCutoffReported(wire.MaxPriority)
-	if isOverloaded {
+	stallsAt := repetition.StallsAt
+	if e.isCutoffReported(wire.MaxPriority) {
 		repetition.StallsAt = 0
-	}
-	switch {
-	case e.now >= stallsAt:
-		return 0
-	case isOverloaded:
-		return stallsAt
-	case e.priority != 0 && e.answered.Len() <= e.view.clusterMap.Faults:
+		allowedAt := e.startedAt + min(max(rpc.StallTime, queueSpreadFactor*e.answerTime), minRequestTimeout)
+		if e.now < allowedAt || (e.refusedAt != 0 && e.isCutoffReported(severeCutoff)) {
+			return max(allowedAt, e.now+replyPollInterval)
+		}
+	} else if e.now < stallsAt && e.priority != 0 && e.answered.Len() <= e.view.clusterMap.Faults {
 		return e.now + replyPollInterval
 	}
 	return 0

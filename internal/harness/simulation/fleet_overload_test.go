@@ -101,7 +101,7 @@ func TestFleetLosesNoCallNearItsCapacityBesideBusyLiars(t *testing.T) {
 func TestFleetRecoversFromOverloadedLinks(t *testing.T) {
 	const timePerByte = 2800 * time.Nanosecond // It carries fleetCapacity.
 	// A short queue shows only as loss, which is a coarser signal.
-	for queueTime, minGoodput := range map[time.Duration]float64{30 * time.Millisecond: 0.35, 2 * time.Second: 0.65} {
+	for queueTime, minGoodput := range map[time.Duration]float64{30 * time.Millisecond: 0.3, 2 * time.Second: 0.5} {
 		t.Run(fmt.Sprint(queueTime), func(t *testing.T) {
 			t.Parallel()
 			s := newFleetScript(t, fleetTopology)

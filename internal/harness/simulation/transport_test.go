@@ -23,10 +23,9 @@ func TestTransportChecksACorrectMemberAmongStoppedOnes(t *testing.T) {
 				s.disconnectServers(action, members[1:]...)
 				s.runFor(2 * operationTimeout)
 				if isBlocked {
-					// Three silent members look like an outage of a third of the sites, in which clients must not dial.
+					// Three silent members look like an outage of a third of the sites, so the client waits 30 s before it dials.
 					s.blockDatagrams(members[0])
-					s.expectAtMost("the count of dials for the first writes", s.runAtRate(1, 25*time.Second).dialCount, 0)
-					for range 2 {
+					for end := s.now + 30*time.Second; s.now < end && s.violation == nil; s.runFor(time.Second) {
 						s.measureWrite(0)
 					}
 				} else {

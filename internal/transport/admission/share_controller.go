@@ -9,7 +9,7 @@ const (
 	// Shedding starts after a queue has stood for minStandingTime without draining. One that a pause has left drains by itself.
 	minStandingTime = 100 * time.Millisecond
 	// A queue counts as draining if its delay falls by more than the elapsed time divided by drainDivisor.
-	drainDivisor = 5
+	drainDivisor = 10
 	// maxSampleGap is how long a delay stays valid without a further sample.
 	maxSampleGap = 300 * time.Millisecond
 
@@ -54,6 +54,7 @@ type shareController struct {
 	delay, sampledAt time.Duration // the mean of the latest interval that had samples
 	smoothedDelay    time.Duration
 	standingSince    time.Duration // 0 unless delay exceeds startDelay and does not drain
+	isDraining       bool
 	isShedding       bool
 	integral         float64
 	logShare         float64
@@ -75,7 +76,9 @@ func (c *shareController) updateShare(t *tuning, input controlInput) float64 {
 		return 1
 	}
 	excess, seconds := (c.smoothedDelay - t.targetDelay).Seconds(), input.elapsed.Seconds()
-	c.integral -= t.integralGain * excess * min(seconds, 2*updateInterval.Seconds())
+	if !c.isDraining || excess < 0 { // A share at which the queue drains is low enough.
+		c.integral -= t.integralGain * excess * min(seconds, 2*updateInterval.Seconds())
+	}
 	c.integral *= math.Exp(-leakRate * seconds)
 	if c.smoothedDelay < t.targetDelay/4 {
 		c.integral += idleGrowthRate * seconds
@@ -106,10 +109,11 @@ func (c *shareController) closeInterval(t *tuning, now time.Duration) {
 		c.delay = 0
 	}
 	c.smoothedDelay += (min(c.delay, t.maxDelay) - c.smoothedDelay) / 2
+	c.isDraining = c.delay < previousDelay-elapsed/drainDivisor || (c.isDraining && c.delay == previousDelay)
 	switch {
 	case c.delay <= t.startDelay:
 		c.standingSince = 0
-	case c.standingSince == 0, elapsed > maxSampleGap, c.delay < previousDelay-elapsed/drainDivisor:
+	case c.standingSince == 0, elapsed > maxSampleGap, c.isDraining:
 		c.standingSince = now
 	}
 }

@@ -132,7 +132,8 @@ func (s *Shedder) RecordReport(now time.Duration, client uint32, queueingDelay t
 		}
 	}
 	slices.Sort(delays[:])
-	s.controllers[ResourceLink].addDelay(delays[linkReportCount/2], 1)
+	// A report includes the wait in the socket.
+	s.controllers[ResourceLink].addDelay(max(delays[linkReportCount/2]-s.controllers[ResourceProcessor].smoothedDelay, 0), 1)
 }
 
 // Totals count what a server has executed since its start.
