@@ -44,6 +44,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Each timer and threshold of the client](client-thresholds.md)
 - [Overload and adaptive liars, on the client's side](client-overload.md)
 - [Overload control](overload-control.md)
+- [Overload control for the whole fleet](fleet-overload-control.md)
 - [Failed operations before and after the fixes of the client's outages](overload-after-the-outage-fixes.md)
 - [One outcome for each error](error-outcomes.md)
 - [Connections](connections.md)

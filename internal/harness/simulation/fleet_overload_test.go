@@ -14,11 +14,11 @@ const (
 	fleetBaseRate = fleetCapacity / 2
 )
 
-// limitProcessors gives the servers fleetCapacity. A refusal costs 7% of a request.
+// limitProcessors gives the servers fleetCapacity. A refusal costs 8% of a request.
 func (s *fleetScript) limitProcessors() {
 	for _, server := range s.servers {
 		server.endpoint.costs = serviceCosts{
-			perDatagram: 60 * time.Microsecond, perRequest: 1600 * time.Microsecond, perHandshake: 20 * time.Millisecond,
+			perDatagram: 60 * time.Microsecond, perRequest: 1500 * time.Microsecond, perHandshake: 20 * time.Millisecond,
 			socketCapacity: 2000,
 		}
 	}

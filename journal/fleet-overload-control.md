@@ -1,0 +1,71 @@
+# Overload control for the whole fleet
+
+[Transport](../docs/transport.md#overload) has the rules.
+
+## The problem
+
+On 240 servers, release 0.7.0 served 100,000 operations/s. Offered 146,000, it failed 59% of the edits, and its clients doubled their packets and made 1.7 million dials.
+Twenty seconds after the load had fallen to a third, servers were still saturated. Every budget was per client, so none bound thousands of idle workstations, and silence made them dial.
+
+## Options
+
+A prototype compared these on twelve servers that shared one core, with a capacity of 2,100 to 3,200 calls/s. Cells show the successes a second at 5,000 and at 12,500 offered. Most are single runs.
+
+| Design | Successes/s | Edits among them | Normal after |
+|---|---|---|---|
+| Release 0.7.0 | 1,110; 450 | 1%; 0 | over 40 s |
+| Only fewer dials | 2,910 | 2% | 12 s |
+| Only a queue of 50 ms | 1,220 | 3% | over 20 s |
+| Only authenticated refusals | 140 | 1% | over 20 s |
+| A priority for each message | 4,030; 340 | 2%; 0 | 2 s |
+| A priority for each call | 2,870; 2,430 | 6%; 1% | 3 s |
+| A priority for each client and 2 s, with authenticated refusals | 0 to 1,390; 0 | | over 5 s |
+| **The same with plain refusals, redundant requests and postponed repetitions** | 3,650; 2,700 | 10%; 7% | 2 s |
+
+If a refusal costs the share r of an admitted call, the goodput at k times the capacity is (1−kr)/(1−r). The measured r was 6 to 19%, so a refusal must precede all cryptography.
+
+## From the prototype to the product
+
+**The wire.** The prototype changed the sealed header. The priority is now in the datagram's first byte, which is associated data, and the cutoff takes the empty cookie's position in a reply.
+Bits of the message ID would have needed a marker, and so a shorter random part. Calls have a priority only under a map that requires release 0.8.0, so no older server sees one.
+
+**Few clients are never shed.** An import or a gateway that saturates the servers bounds its own calls, and refusals would only fail it. A queue that drains, as after a pause, starts no shedding either.
+
+The simulator now has a service time and a finite socket. Without priorities, no call that arrives in the third second of twice the load succeeds within 2 s. The following steps were tuned there, with 5,000 workstations, in single seeded runs.
+
+| Step | Before | After |
+|---|---|---|
+| Links at 1.5 times their capacity, with queues of 300 ms: the server sheds by its clients' reports, which may compare with the saved round trip, and clients do not dial beside answering servers | Collapse, with 10 dials for each call afterwards | 10 to 25% of the capacity; normal after 2 s |
+| Probes can be shed; a repetition is dropped while its first reply is queued; no wait for a standing queue | 10 to 25% | 75 to 100% |
+| A queue of 30 ms shows only as loss: the share of repeated requests as a signal, and retries 250 ms apart | Over 40 packets for each call, and reads of 8 s | 50 to 70%, oscillating; normal after 1 s |
+| Repetitions wait three times as long as the first b+1 answers took (links of 500 calls/s, queue of 2 s, twice the load) | 200 to 500 calls/s | 220 in the second second, then 400 to 600 |
+| The integral term rests while the queue drains | 1.5% failed at 90% of the capacity | None |
+| A third of the sites silent: no retry asks only the members that have answered | 25 packets for each call, against 14 | 19.5 |
+| The same: one probe in 10 s instead of 5 s, and none at the deadline | 19.5, and 10 dials in 1,000 calls | 1.23 times the healthy packets over 25 s, and no dial |
+
+**What failed.**
+
+- The probes were the largest load on an overloaded link. Every call stalled, because its refusals waited in the queue too, and each of its ten probes was answered with 1,232 bytes.
+- Seeding a client's base round trip from its saved average shortened its windows for follow-ups, and raised a hot record's read p99 by half. Only the first report uses the seed.
+- Waiting 500 ms for a call without any reply gained nothing, because some member always answered earlier.
+- A delay need not be a queue. A floor at the rate that the server has recently served in time keeps a longer route from shedding calls. The price is that a link which becomes slower is not controlled for minutes.
+  A baseline that follows the delay would let a real queue creep up instead.
+
+**Silent sites or a firewall.** Only a dial tells them apart, so a client cannot both spare silent sites and find a partial firewall at once. It now dials at once only if no server answers.
+In an outage of over 30 s, each workstation with stalled calls dials a few servers at doubling intervals, which exceeds one dial in 1,000 calls at first.
+Servers could instead pass on that other clients have failed to dial a member. That is not built.
+
+## Deleted
+
+The servers' backlog meter, its two wire fields, the client's congestion window for overloaded servers, its newest-first queue, and two rules for dials after an outage.
+The retry budget stays, because it bounds one busy client in an outage. The datagram window and the isolation of dominant records stay too: they handle a client's own link and a hot record, which priorities do not.
+
+## Measurements
+
+`TestFleetKeepsItsGoodputInASurge` and the tests beside it repeat the simulated surges. The scenarios `fleet-overload`, `fleet-overload-links` and `fleet-silent-sites` do so with real processes.
+
+## What remains
+
+- A server does not limit handshakes while it sheds, because it cannot tell an agent's from a workstation's before the handshake. A fleet without cookies can still overload it (KB35).
+- Stores on connections do not feed the signal for disk writes.
+- Only edits and repeated calls report a link's delay, so a fleet that only reads rarely is controlled only by loss.
