@@ -47,6 +47,8 @@ The simulator now has a service time and a finite socket. Without priorities, no
 
 - The probes were the largest load on an overloaded link. Every call stalled, because its refusals waited in the queue too, and each of its ten probes was answered with 1,232 bytes.
 - Seeding a client's base round trip from its saved average shortened its windows for follow-ups, and raised a hot record's read p99 by half. Only the first report uses the seed.
+- One schedule of `TestTransportShrinksItsWindowBehindAFullLink` showed an older fault of the datagram window: its limit ends as soon as a first request has met the client's own queue, and nine writes followed at once, for a backlog of 0.88 s.
+  A hysteresis of half the delay fixed that, but failed writes behind a varying queue in 3 of 16 seeds. It is not built.
 - Waiting 500 ms for a call without any reply gained nothing, because some member always answered earlier.
 - A delay need not be a queue. A floor at the rate that the server has recently served in time keeps a longer route from shedding calls. The price is that a link which becomes slower is not controlled for minutes.
   A baseline that follows the delay would let a real queue creep up instead.
