@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -51,7 +52,7 @@ func (c *localCluster) confineProcesses(ctx context.Context, serverCoreCount int
 		return err
 	}
 	errs, running := []error{setAffinity(ctx, otherMask, os.Getpid())}, c.listProcesses()
-	otherIDs := append(running[agentGroup], running[gatewayGroup]...)
+	otherIDs := slices.Concat(running[agentGroup], running[gatewayGroup])
 	if shards, hasProcesses := source.(*loadProcesses); hasProcesses {
 		for _, process := range shards.processes {
 			otherIDs = append(otherIDs, process.command.Process.Pid)

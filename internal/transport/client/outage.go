@@ -65,7 +65,7 @@ func (c *Client) recordCheckLocked(now time.Duration) {
 // cancelChecksLocked follows the first datagram after an outage. The probes of the checks in progress were lost in that
 // outage, so they show no firewall. Without it, every client would dial b+1 servers while those catch up.
 // A lying server can cause it only once in recheckInterval, which leaves the next checks time to finish.
-func (c *Client) cancelChecksLocked(now time.Duration) {
+func (c *Client) cancelChecksLocked() {
 	for _, r := range c.watched {
 		if r.cancelCheckLocked() {
 			r.nextCheckAt = 0

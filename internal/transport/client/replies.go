@@ -101,7 +101,7 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	m.receivedCount++
 	c.isDirty = c.isDirty || (r.stalledAt != 0 && r.lastReplyAt == 0) // see ExportRoutes
 	if now-c.contactAt > recheckInterval {
-		c.cancelChecksLocked(now)
+		c.cancelChecksLocked()
 	}
 	r.recordDatagramLocked(now)
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.extraProbeCount, r.isRejected = now, fragment.StoreTime, 0, 0, false

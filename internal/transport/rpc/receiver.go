@@ -56,7 +56,7 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 			isExpected = reply.Status == wire.StatusOK && r.acceptFollowUpLocked(now, c)
 		} else if isExpected = reply.Kind == c.kind && c.state != callAnswered; isExpected {
 			r.downlink.recordValue(c.queuedAt, len(reply.Value))
-			r.acceptReplyLocked(now, c, reply)
+			r.acceptReplyLocked(now, c)
 		}
 	}
 	if isExpected {
@@ -90,7 +90,7 @@ func (r receiver) acceptFollowUpLocked(now time.Duration, c *call) bool {
 	return true
 }
 
-func (r receiver) acceptReplyLocked(now time.Duration, c *call, reply *wire.Reply) {
+func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 	r.health.recordReply(now)
 	if c.largeBytes > 0 && !r.hasEarlierUploadLocked(c) {
 		r.uploadSilentSince, r.hasAbortedUpload = now, false
