@@ -31,18 +31,3 @@ func TestFHIRResourceOfAnUnprovenListIsNotAbsent(t *testing.T) {
 		checkOutcomes(expected)
 	}
 }
-
-// 0.6 fhir-7: a newborn's Observation references an Encounter in the mother's chart.
-func TestFHIRResourceThatPatientsShareIsNotAbsent(t *testing.T) {
-	const id = "/7.0123456789abcdef"
-	f := newFHIRFixture(t)
-	requireOutcome(t, f.sendFHIR(http.MethodGet, "Encounter"+id, ""), http.StatusConflict, "not_in_chart")
-	requireOutcome(t, f.sendFHIR(http.MethodGet, "Observation"+id, ""), http.StatusNotFound, "not_found")
-	f.store.intercept = func(_ context.Context, key string) error {
-		if key == "Patient/7/Patient" {
-			return maskstore.ErrUnavailable
-		}
-		return nil
-	}
-	requireOutcome(t, f.sendFHIR(http.MethodGet, "Encounter"+id, ""), http.StatusServiceUnavailable, "unavailable")
-}

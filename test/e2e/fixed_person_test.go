@@ -22,7 +22,7 @@ const fixedPersonExport = `{"resourceType":"Patient","id":"1","name":[{"family":
 func (c editedCluster) importFixedPerson(allergy, exportedAt string) {
 	path := filepath.Join(c.t.TempDir(), "export.ndjson")
 	requireNoError(c.t, os.WriteFile(path, []byte(strings.Replace(fixedPersonExport, "soy", allergy, 1)), 0o600))
-	c.cli.requireExit(0, "import", "--source", "north", "--allow-gap", "--exported-at", exportedAt, path)
+	c.cli.requireExit(0, "import", "--source", "north", "--complete", "--exported-at", exportedAt, path)
 }
 
 func formatPatientPatch(member, value string) string {

@@ -32,7 +32,9 @@ var personGuard = records.ValueGuard{
 func GuardWrite(request records.WriteRequest, isCorrection bool) records.WriteRequest {
 	_, isDeletion := request.Change.(records.Delete)
 	switch {
-	case request.Key != FormatPatientKey(ParsePatientID(request.Key)), isDeletion:
+	case request.Key != FormatPatientKey(ParsePatientID(request.Key)):
+		request.ValueGuard = newMedicationGuard(request)
+	case isDeletion:
 	case !isCorrection:
 		request.ValueGuard = &personGuard
 	case request.RequestID != "": // The record may remember the refusal of the same request without the declaration.

@@ -1,6 +1,8 @@
 package fhir
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -177,4 +179,10 @@ func (e *Entry) GetDescription() Description {
 		e.description = new(ParseDescription(e.GetResource()))
 	}
 	return *e.description
+}
+
+// HashIdentity returns the number from which the FHIR API derives the ID of an entry with identity, normally its fullUrl.
+func HashIdentity(identity string) uint64 {
+	sum := sha256.Sum256([]byte(identity))
+	return binary.BigEndian.Uint64(sum[:])
 }

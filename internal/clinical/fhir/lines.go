@@ -10,13 +10,12 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
 	readBufferBytes = 64 << 10
-	maxLineBytes    = wire.MaxValueBytes
+	// maxLineBytes admits a Group of a million members. The limit of a record applies only to the lists that take a line.
+	maxLineBytes = 128 << 20
 	// Concatenating files leaves a byte order mark at the start of a later line.
 	linePadding = " \t\r\n\ufeff"
 )
@@ -49,7 +48,21 @@ func newLineReader(input io.Reader) (*lineReader, error) {
 	}
 	text := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	text.Buffer(make([]byte, readBufferBytes), maxLineBytes)
+	text.Split(newLineSplitter())
 	return &lineReader{text: text, isGzip: isGzip}, nil
+}
+
+// newLineSplitter returns bufio.ScanLines without its quadratic time for a line that arrives in many reads.
+func newLineSplitter() bufio.SplitFunc {
+	searchedBytes := 0
+	return func(data []byte, isAtEnd bool) (int, []byte, error) {
+		if !isAtEnd && bytes.IndexByte(data[searchedBytes:], '\n') < 0 {
+			searchedBytes = len(data)
+			return 0, nil, nil
+		}
+		searchedBytes = 0
+		return bufio.ScanLines(data, isAtEnd)
+	}
 }
 
 // readLine returns a newly allocated line, or io.EOF at the end of the input.
@@ -73,7 +86,7 @@ func (r *lineReader) readLine() ([]byte, error) {
 func describeReadError(err error) error {
 	switch {
 	case errors.Is(err, bufio.ErrTooLong):
-		return fmt.Errorf("the line exceeds the record limit of %d bytes", maxLineBytes)
+		return fmt.Errorf("the line exceeds the limit of %d bytes", maxLineBytes)
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return errors.New("the gzip stream is truncated")
 	}

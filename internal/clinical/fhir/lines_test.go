@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"testing"
 	"testing/iotest"
 )
@@ -29,5 +30,15 @@ func TestMalformedUTF16IsRefused(t *testing.T) {
 		if line, err := readLine([]byte{'b'}, 'a'); !errors.Is(err, errMalformedUTF16) {
 			t.Errorf("an odd number of bytes gives %q and %v, expected a refusal", line, err)
 		}
+	}
+}
+
+func TestLineAboveTheLimitIsRefused(t *testing.T) {
+	reader, err := newLineReader(bytes.NewReader(make([]byte, maxLineBytes+1)))
+	if err == nil {
+		_, err = reader.readLine()
+	}
+	if err == nil || !strings.Contains(err.Error(), "exceeds the limit") {
+		t.Errorf("error = %v, expected one that names the limit", err)
 	}
 }

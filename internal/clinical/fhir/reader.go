@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/util/progress"
 	"pickett.example/maskstore/internal/util/rawjson"
 )
@@ -87,6 +88,9 @@ func ReadExport(ctx context.Context, options Options, visit func(Resource) error
 	parsers, ctx := errgroup.WithContext(ctx)
 	parsers.SetLimit(min(maxParserCount, runtime.GOMAXPROCS(0)))
 	submitBatch := func(batch []line) error {
+		if len(batch) > 0 && len(batch[len(batch)-1].text) > wire.MaxValueBytes { // Only one such line is in memory at a time.
+			return cmp.Or(r.parseBatch(batch), ctx.Err())
+		}
 		parsers.Go(func() error { return r.parseBatch(batch) })
 		return ctx.Err()
 	}

@@ -6,6 +6,7 @@ package fhirapi
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"pickett.example/maskstore/internal/clinical/chart"
@@ -145,15 +146,23 @@ type Resource struct {
 // ReadResource returns the resource of target, whose list is l.
 func (l *List) ReadResource(target Target) (Resource, error) {
 	e, err := l.findEntry(target)
+	if errors.Is(err, ErrNotFound) && l.mayBeInAnotherChart(target) {
+		err = newError(ErrNotInChart, "the chart of Patient/%s has no %s/%s; it was removed, or a reference names another patient's %[2]s",
+			l.name.PatientID, target.Type, target.ID)
+	}
 	if err != nil {
 		return Resource{}, err
 	}
 	return l.renderResource(e), nil
 }
 
-// sharedTypes are those that the resources of a relative, such as a newborn or an insured child, commonly reference.
-// Such a reference has an id of the relative's chart, so the list's lack of that id does not prove the target's absence.
-var sharedTypes = []string{"Account", "Coverage", "Encounter", "EpisodeOfCare", "RelatedPerson"}
+// mayBeInAnotherChart reports whether target, which the list lacks, may exist. An imported reference to a relative's
+// resource has an id of the referring chart, so only a removal that the list remembers proves the target's absence.
+func (l *List) mayBeInAnotherChart(target Target) bool {
+	isImported := l.record.marks.IsCovered() || l.hasImportedResource()
+	isOwn := target.Type == patientType || target.Type == medicationType
+	return isImported && !isOwn && !l.record.marks.HasRemoval(target.getEntryHash())
+}
 
 func (l *List) findEntry(target Target) (*entry, error) {
 	for _, e := range l.entries {
@@ -170,12 +179,7 @@ func (l *List) findEntry(target Target) (*entry, error) {
 	if l.isIncomplete {
 		return nil, newError(ErrIncompleteList, "%s/%s may be one of them", target.Type, target.ID)
 	}
-	if slices.Contains(sharedTypes, target.Type) {
-		return nil, newError(ErrNotInChart, "the chart of Patient/%s has no %s/%s; it was removed, or a reference names another patient's %[2]s",
-			l.name.PatientID, target.Type, target.ID)
-	}
-	return nil, newError(ErrNotFound, "the chart of Patient/%s has no %s/%s; the target of a reference may be in another chart",
-		l.name.PatientID, target.Type, target.ID)
+	return nil, newError(ErrNotFound, "the chart of Patient/%s has no %s/%s", l.name.PatientID, target.Type, target.ID)
 }
 
 func (l *List) renderResource(e *entry) Resource {

@@ -2,7 +2,9 @@ package fhirapi
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
+	"strconv"
 	"strings"
 
 	"pickett.example/maskstore/internal/clinical/fhir"
@@ -44,7 +46,7 @@ func (n ListName) PatientList() ListName { return ListName{n.PatientID, patientT
 
 // formatID returns the id that this list uses for the resource with the given identity, which is normally its fullUrl.
 func (n ListName) formatID(resourceType, identity string) string {
-	id := n.PatientID + "." + hashText(identity, hashDigitCount)
+	id := n.PatientID + "." + hex.EncodeToString(binary.BigEndian.AppendUint64(nil, fhir.HashIdentity(identity)))
 	if resourceType == medicationType {
 		id += hashText(n.Type, listTagDigitCount)
 	}
@@ -55,6 +57,12 @@ func (n ListName) formatID(resourceType, identity string) string {
 type Target struct {
 	List     ListName
 	Type, ID string
+}
+
+// getEntryHash returns the fhir.HashIdentity in the ID of a resource that is neither a Patient nor a Medication.
+func (t Target) getEntryHash() uint64 {
+	hash, _ := strconv.ParseUint(t.ID[max(0, len(t.ID)-hashDigitCount):], 16, 64) // ParseTarget has checked the digits.
+	return hash
 }
 
 // ParseTarget returns the Target that has the path resourceType/id.

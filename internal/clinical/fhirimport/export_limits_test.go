@@ -2,7 +2,12 @@ package fhirimport
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"pickett.example/maskstore/internal/clinical/fhirimport/merge"
+	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func addUntil(request string, day int) string {
@@ -82,4 +87,39 @@ func TestIrregularResourceEndsTheStatementOfAnEmptyType(t *testing.T) {
 		c.checkConflicts(c.newRequestImport(3, addSince(request, 1), formatPatient(0, "A", 1940)))
 		c.checkExported(!hasAllergy)
 	}
+}
+
+func TestLongLineAffectsOnlyItsOwnLists(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	memberIDs := make([]int, wire.MaxValueBytes/30)
+	for index := range memberIDs {
+		memberIDs[index] = index
+	}
+	next := c.newRequestImport(1, groupRequest, formatGroup(memberIDs...),
+		formatAllergy("a", 0, "latex"), formatAllergy("b", 1, strings.Repeat("x", wire.MaxValueBytes)))
+	next.input.OmitOversized = true
+	c.checkConflicts(next, causeTooLarge)
+	c.checkExported(true)
+	c.checkMark(formatKey(1), true)
+}
+
+func TestOversizedListKeepsOnlyTheChangesThatItsLedgerTakes(t *testing.T) {
+	t.Parallel()
+	c := newMemoryCluster(t)
+	var lines []string
+	for index := range 2 * merge.MaxUnmergedRowCount {
+		lines = append(lines, formatAllergy(fmt.Sprint(index), 0, strings.Repeat("x", 400)))
+	}
+	next := c.newImport("north", lines...)
+	next.input.OmitOversized = true
+	source, err := plan.Load(t.Context(), next.input)
+	requireNoError(t, err)
+	defer source.Close()
+	requireNoError(t, source.VisitLists(t.Context(), func(list plan.List) error {
+		if len(list.Changes) != merge.MaxUnmergedRowCount+1 {
+			t.Errorf("%s has %d changes, expected %d", list.Key, len(list.Changes), merge.MaxUnmergedRowCount+1)
+		}
+		return nil
+	}))
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/records/jsonpatch"
 	"pickett.example/maskstore/internal/testutil/knownbug"
 )
 
@@ -122,22 +121,6 @@ func TestKnownBugListingOmitsAnEarlierListOfATypeOutsideR4(t *testing.T) {
 		requireNoError(t, err)
 		if listing, err := c.Client.ListChart(t.Context(), "0"); err == nil && len(listing.Records) < 2 {
 			t.Errorf("the listing lacks %s, expected that record or an error", key)
-		}
-	})
-}
-
-// unseen-medication: the client has read the list before north-2. One that has read it afterwards sends the same patch.
-func TestKnownBugPatchThatTestsOnlyTheDoseMeetsAnotherMedication(t *testing.T) {
-	knownbug.ExpectFailure(t, "unseen-medication", `the orders are \["4 of 10mg"\]`, func(t *testing.T) {
-		c := newClusterWithOrder(t, "5", "1mg")
-		c.checkConflicts(c.newImport("north", formatMedication("m", "10mg")))
-		patch, err := jsonpatch.Parse([]byte(`[{"op":"test","path":"/entry/0/resource/code","value":"5"},` +
-			`{"op":"replace","path":"/entry/0/resource/code","value":"4"}]`))
-		requireNoError(t, err)
-		document, _ := jsonpatch.NewDocument(c.Memory.Records[requestKey].Value, 1<<20)
-		if document.Apply(patch) == 0 {
-			c.Memory.EditValue(requestKey, false, func([]byte) []byte { return document.Encode() })
-			c.checkOrders(false, "4 of 1mg")
 		}
 	})
 }

@@ -1,5 +1,7 @@
 package jsonpatch
 
+import "slices"
+
 // OverwritesUntested reports whether p sets or removes the whole value at pointer without a test of that value before.
 func (p Patch) OverwritesUntested(pointer string) bool {
 	for _, next := range p {
@@ -8,4 +10,9 @@ func (p Patch) OverwritesUntested(pointer string) bool {
 		}
 	}
 	return false
+}
+
+// TestsValue reports whether p tests the whole value at pointer, by itself or within an ancestor.
+func (p Patch) TestsValue(pointer string) bool {
+	return slices.ContainsFunc(p, func(next operation) bool { return next.Op == "test" && isWithin(pointer, *next.Path) })
 }

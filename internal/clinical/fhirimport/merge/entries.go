@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/clinical/fhir"
@@ -137,5 +138,14 @@ func (m *merger) markEntry(entry *fhir.Entry, name fhir.Name) {
 	m.entries.byFullURL[fullURL], m.result.IsChanged = entry, true
 	if m.entries.removed[entry] {
 		delete(m.entries.byFullURL, fullURL)
+	}
+}
+
+// recordRemovals lets the FHIR API tell a resource that its source has removed from one in another chart.
+func (m *merger) recordRemovals() {
+	for _, name := range slices.Sorted(maps.Keys(m.rewrites)) {
+		if m.rewrites[name].current.IsZero() && m.rows[name].IsRemovedAtSource() && m.isPatientList() && !name.IsMedication() {
+			m.provenance.AddRemoval(fhir.HashIdentity(fhir.FormatFullURL(m.Name, name)))
+		}
 	}
 }

@@ -112,8 +112,8 @@ type Base struct {
 const (
 	// maxRevisionCount bounds a Row. Earlier revisions matter only after a restore or a blind write.
 	maxRevisionCount = 8
-	// maxUnmergedRowCount bounds the rows of the resources that a list could not take. A record holds about 70,000 rows.
-	maxUnmergedRowCount = 5000
+	// MaxUnmergedRowCount bounds the rows of the resources that a list could not take. A record holds about 70,000 rows.
+	MaxUnmergedRowCount = 5000
 	// maxUnorderedCount bounds Row.Unordered. The conflicts of the later statements keep the resource under review.
 	maxUnorderedCount = 8
 )

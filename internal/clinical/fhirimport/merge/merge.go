@@ -306,6 +306,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	if !record.Deleted {
 		m.updateMissingEntries()
 	}
+	m.recordRemovals()
 	m.provenance.SetMark(m.Name, intent.WriteID)
 	if m.result.IsChanged && (m.IsDeparturePass || m.followsRemovedPatient()) {
 		m.provenance.SetDepartureTime(intent.WriteID)

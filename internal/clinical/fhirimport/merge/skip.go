@@ -52,7 +52,7 @@ func (m *merger) reportSkippedList(detail string) {
 	m.result.KeepsEdit = true
 }
 
-// limitNewRows drops the new resources beyond maxUnmergedRowCount, so that the Ledger fits in its record.
+// limitNewRows drops the new resources beyond MaxUnmergedRowCount, so that the Ledger fits in its record.
 func (m *merger) limitNewRows() {
 	rowCount := 0
 	for _, row := range m.rows {
@@ -64,7 +64,7 @@ func (m *merger) limitNewRows() {
 		if _, hasRow := m.rows[name]; hasRow || m.changes[name].Digest.IsZero() {
 			continue
 		}
-		if rowCount++; rowCount > maxUnmergedRowCount {
+		if rowCount++; rowCount > MaxUnmergedRowCount {
 			m.result.Ledger.Truncated = m.changes[name].State.Export.AddRival(m.Ledger.Truncated)
 			delete(m.changes, name)
 		}

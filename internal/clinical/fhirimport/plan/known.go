@@ -20,6 +20,9 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 		}
 	}
 	for name, row := range ledger.Rows {
+		if names := p.oversizedRows[key]; names != nil {
+			names[name] = true
+		}
 		recorded := item{kind: kindLedgerRow, state: row.State, keys: []string{key}}
 		isPresent := row.State.Presence == order.Present
 		if name.IsMedication() { // its row stays without an entry

@@ -25,6 +25,8 @@ type List struct {
 
 	ledger            listcoverage.List
 	boundVersions     map[fhir.Name]merge.Change // see KeepKnownReferences
+	newCount          int                        // of an oversized list's resources without a ledger row
+	skippedName       fhir.Name                  // see skipsNewResource
 	ownIncompleteName fhir.Name                  // of the last incomplete version that the export has for this list
 }
 
@@ -103,10 +105,25 @@ func (p *Plan) visitLists(ctx context.Context, addItem func(*List, fhir.Name, it
 	return finishList()
 }
 
+// skipsNewResource bounds the memory of an oversized list. Its ledger takes only the first new resources, and one more
+// shows the merge that it has dropped others.
+func (p *Plan) skipsNewResource(list *List, name fhir.Name, next item, isFirst bool) bool {
+	isNew := next.kind <= kindResource && next.order != order.Older && !next.state.Digest.IsZero() && !p.oversizedRows[list.Key][name]
+	if isFirst && isNew {
+		if list.newCount++; list.newCount > merge.MaxUnmergedRowCount+1 {
+			list.skippedName = name
+		}
+	}
+	return name != "" && name == list.skippedName
+}
+
 // addItem takes the change from the first item of a name, and its text from the first resource that has its digest.
 // A departure also counts after an item that is outdated, and replaces the incomplete version of a resource that
 // now belongs to another list.
 func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
+	if list.Checks.IsOversized && p.skipsNewResource(list, name, next, isFirst) {
+		return
+	}
 	hasChange := len(list.Changes) > 0 && list.Changes[len(list.Changes)-1].Name == name
 	if next.kind == kindDecision && next.flags&flagIncomplete != 0 {
 		list.ownIncompleteName = name

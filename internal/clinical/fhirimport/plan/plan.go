@@ -85,8 +85,9 @@ type Plan struct {
 	fileTimes         map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
 	comparison        Comparison
 	hasPatientRemoval atomic.Bool
-	linkedPatientKeys sync.Map                // see IsLinkedPatient
-	statedLinks       map[string][]statedLink // by key
+	linkedPatientKeys sync.Map                      // see IsLinkedPatient
+	oversizedRows     map[string]map[fhir.Name]bool // by key, the names in the ledgers of Summary.OversizedKeys
+	statedLinks       map[string][]statedLink       // by key
 }
 
 // NewPlan returns a Plan without an export. The caller must close it.
@@ -97,6 +98,7 @@ func NewPlan(options Options) *Plan {
 		ExportedTypes:  map[string]bool{},
 		Options:        options,
 		fileTimes:      map[string]int64{},
+		oversizedRows:  map[string]map[fhir.Name]bool{},
 		statedLinks:    map[string][]statedLink{},
 		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
 		SamplePatients: map[string][]byte{},
@@ -311,6 +313,7 @@ func (p *Plan) checkListSizes(ctx context.Context, problems *fhir.InputError) er
 			p.Summary.ValueBytes += int64(valueBytes)
 		case p.Options.OmitOversized:
 			p.Summary.OversizedKeys = append(p.Summary.OversizedKeys, key)
+			p.oversizedRows[key] = map[fhir.Name]bool{}
 		default:
 			problems.AddProblem(fhir.Position(previous.Origin), fmt.Errorf(
 				"the Bundle %s has %d bytes in %d resources, and the limit is %d bytes; --omit-oversized imports the other records",

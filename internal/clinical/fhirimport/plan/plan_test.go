@@ -205,7 +205,6 @@ func TestBadLineIsReportedByFileAndLine(t *testing.T) {
 		formatAllergy("2", "https://a.example/Patient?link=/Patient/p"):           "expected Patient/<id>",
 		formatAllergy("2", "https://b.example/Patient/p"):                         "two servers",
 		formatAllergy("1", "https://a.example/Patient/p/_history/2"):              "0.ndjson:1, with different content",
-		strings.Repeat(" ", wire.MaxValueBytes) + valid:                           "exceeds the record limit",
 	} {
 		_, _, err := loadContents(t, Options{}, valid, "\r\n\n"+line+"\n")
 		checkProblems(t, err, "1.ndjson:3: ", expectedText)
