@@ -49,6 +49,15 @@ An older test found one more. A member without resources has no binding, and so 
 - **One rereading loop remains,** for charts without a source. There a restore writes the `Patient` last, and an absent list beside it is an answer.
 - **List types remain in the `Patient`.** The chart's listing, restore, revert and erasure use them to notice a lost list.
 
+## Cost
+
+4,000 patients and about 100,000 resources, on `maskstore dev --faults 0` with four cores of a busy machine, in alternation:
+
+| Run | Before (3 runs) | After (2 runs) |
+|---|---|---|
+| Complete import | 10.2 to 12.1 s, 31 to 37 s of CPU | 11.1 to 11.5 s, 33 to 34 s of CPU, with 18% more records |
+| Increment of 200 resources | 0.95 to 1.01 s | 1.04 to 1.09 s |
+
 ## Limits
 
 - A list of a type that no source exports has no record. The FHIR API refuses it, but a record read gives "not found", or a client's own entries. Storing all 68 lists of each chart would multiply the records by about five.

@@ -12,3 +12,5 @@
 | `TestSourcesAreKilledAndImportAgainBesideEdits`, the end-to-end tests of departures and erasures, and `chart_load.py` | `--complete` or a request in place of `--allow-gap` | Their clients read the lists, which `--allow-gap` no longer covers. |
 | `TestReleasedChartsKeepTheirIDsAndLedgers` | After an undo, the lists of release 0.6.0 are read with `--allow-incomplete` | That ledger proves no coverage. The values are compared as before. |
 | `TestRollingUpgradeIsLinearizable` | It runs `import convert`, and then expects the same values with `ErrIncomplete` for the two lists imported without a manifest | The upgrade has that step. |
+| The end-to-end test in `fixed_person_test.go` | `--complete` in place of `--allow-gap` | It reads the lists. |
+| `TestFHIRResourceThatPatientsShareIsNotAbsent` | Replaced by the tests in `fhirapi/other_charts_test.go` | The rule now holds for every resource that a chart does not remember removing. |
