@@ -1,6 +1,8 @@
 package register
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -72,5 +74,37 @@ func TestLiarsCannotMakeARecordHot(t *testing.T) {
 	f.checkRead(1, 1)
 	if observations := f.operation.(*Read).Observations(); observations.IsHot || observations.Dissenting.Len() != 2 {
 		t.Errorf("the observations are %+v, expected two dissenting members and no hot record", observations)
+	}
+}
+
+func TestHotValueAboveOneMessageComesInPartsFromOneMember(t *testing.T) {
+	value := bytes.Repeat([]byte("0123456789"), 20_001)
+	version := wire.Version{Counter: 1, Digest: sha256.Sum256(value)}
+	for name, alterPart := range map[string]func(*wire.Reply){
+		"correct": nil,
+		"forged":  func(reply *wire.Reply) { reply.Value = reply.Value[1:] },
+		"omitted": func(reply *wire.Reply) { reply.Value, reply.ValueVersion = nil, wire.Version{} },
+	} {
+		f := startHotRead(t)
+		answerParts := func(member int, alter func(*wire.Reply)) {
+			f.checkUnanswered(wire.KindFetch, member, member, member, member)
+			for index := range uint8(4) {
+				reply := wire.Reply{Committed: version, Versions: []wire.Version{version}, ValueVersion: version}
+				reply.Value = wire.ValuePart{Index: index, Count: 4}.Slice(value)
+				if alter != nil && index == 3 {
+					alter(&reply)
+				}
+				f.answer(wire.KindFetch, reply, member)
+			}
+		}
+		f.answer(wire.KindRead, wire.Reply{Committed: version, IsHot: true, ValueBytes: uint32(len(value))}, 0, 1, 2, 3, 4)
+		if answerParts(0, alterPart); alterPart != nil {
+			answerParts(1, nil)
+		}
+		f.checkDone(true)
+		read := f.operation.(*Read)
+		if mismatched := read.Observations().Mismatched; !bytes.Equal(read.Result().Value, value) || mismatched.Contains(0) != (name == "forged") {
+			t.Errorf("%s: the result has %d bytes, and the members %b have mismatched", name, len(read.Result().Value), mismatched)
+		}
 	}
 }

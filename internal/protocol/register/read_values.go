@@ -112,10 +112,15 @@ func (r *Read) sendWithValue(member int, value valueRequest) bool {
 		return false
 	}
 	if value == anyValue {
-		r.largeValue.outstanding.Add(member)
-		r.largeValue.latestMember, r.largeValue.sentAt = member, r.now
+		r.recordLargeValueRequest(member)
 	}
 	return true
+}
+
+func (r *Read) recordLargeValueRequest(member int) {
+	r.largeValue.outstanding.Add(member)
+	r.largeValue.latestMember = member
+	r.largeValue.sentAt = r.now
 }
 
 // chooseValueTarget keeps to a candidate whose value is already requested, although late reports may make a lower one fresh.
@@ -173,7 +178,11 @@ func (r *Read) requestLargeValue(c *candidate, holders quorum.Set) {
 		}
 		c.requested.anyValue.Add(member)
 		c.requested.smallValue.Add(member)
-		r.sendWithValue(member, anyValue)
+		if count := r.countValueParts(); count > 0 {
+			r.requestValueParts(member, c, count)
+		} else {
+			r.sendWithValue(member, anyValue)
+		}
 	}
 }
 

@@ -57,3 +57,20 @@ func TestColdRecordsDoNotDisplaceTheRateOfAHotOne(t *testing.T) {
 		t.Errorf("the rate is %.0f, expected 800 to 1000", hotRate)
 	}
 }
+
+func TestFetchReturnsAPartOnlyIfItFitsInAMessage(t *testing.T) {
+	f, value := startFixture(t, newOptions(t)), bytes.Repeat([]byte("0123456"), 25_000)
+	w := newWriteWithValue(1, 1, value)
+	f.storeAndCommit(w)
+	for count, expected := range map[uint8][]byte{2: nil, 3: value, 4: value} {
+		var received []byte
+		for index := range count {
+			request := wire.Request{Kind: wire.KindFetch, Record: w.record, Versions: []wire.Version{w.version}, ValueChoice: wire.ValueHighest}
+			request.ValuePart = wire.ValuePart{Index: index, Count: count}
+			received = append(received, f.call(request).Value...)
+		}
+		if !bytes.Equal(received, expected) {
+			t.Errorf("%d parts have %d bytes, expected %d", count, len(received), len(expected))
+		}
+	}
+}

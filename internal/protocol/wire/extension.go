@@ -27,6 +27,7 @@ const (
 	fieldAsksHeldSerial
 	fieldAbsenceQueries
 	fieldKeepsTurn
+	fieldValuePart
 
 	// These two share a bit that only a Store uses, which servers of earlier releases ignore in other requests.
 	fieldAsksClocks       = fieldIsReplaced
@@ -88,6 +89,7 @@ func (r *Request) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.AsksMissedWrites, fieldAsksMissedWrites)
 	fields.addIf(r.IsBlind, fieldIsBlind)
 	fields.addIf(r.KeepsTurn, fieldKeepsTurn)
+	fields.addIf(r.ValuePart != ValuePart{}, fieldValuePart)
 	fields.addIf(r.AsksBacklog, fieldAsksBacklog)
 	fields.addIf(r.AsksOutsideCopies, fieldAsksOutsideCopies)
 	return fields
@@ -166,6 +168,9 @@ func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
 	}
 	if fields.contains(fieldAbsenceQueries) {
 		c.codeChunkQueries(&r.AbsenceQueries, MaxAbsenceQueryCount)
+	}
+	if fields.contains(fieldValuePart) {
+		c.codeValuePart(&r.ValuePart)
 	}
 	if c.isDecoding {
 		r.IsWriteBack = fields.contains(fieldPreparesWriteBack)
