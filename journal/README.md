@@ -57,6 +57,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Wire changes without an outage](wire-revisions.md)
 - [Latency of a hot record](latency-of-a-hot-record.md)
 - [Recovery of a hot record](recovery-of-a-hot-record.md)
+- [The queue of a hot record](hot-record-queue.md)
 - [Tuning hot reads on separate machines](wide-area-tuning.md)
 - [The client's cost at the peak](flat-first-round.md)
 - [A saturated client works in rounds](client-rounds.md)

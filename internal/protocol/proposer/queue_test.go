@@ -43,7 +43,7 @@ func (e *scriptedEnvironment) SendTicket(request *wire.Request) TicketAnswers {
 	e.ticketRequests = append(e.ticketRequests, *request.Ticket)
 	e.ticketWindows = append(e.ticketWindows, request.Window)
 	action := request.Ticket.Action
-	if action == wire.TicketJoin {
+	if action.MayBeRefused() {
 		action = wire.TicketWait
 	}
 	scripts := e.ticketAnswers[action]

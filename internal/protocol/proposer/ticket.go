@@ -128,7 +128,7 @@ func (c *call) computeEndPosition() wire.Position {
 
 func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) *wire.Request {
 	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
-	if action == wire.TicketWait || action == wire.TicketJoin || action == wire.TicketCollect {
+	if action == wire.TicketWait || action.MayBeRefused() || action == wire.TicketCollect {
 		arguments.Order = c.ticket.getOrder()
 		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()

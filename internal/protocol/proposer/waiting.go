@@ -13,6 +13,9 @@ import (
 // minPollInterval is how long a call first waits for follow-ups, which report every change of its ticket.
 const minPollInterval = 500 * time.Millisecond
 
+// A call that is minLateAge old when it takes a ticket has probably met a stall.
+const minLateAge = time.Second
+
 // verdict is what the members' answers to one poll say about a ticket.
 type verdict uint8
 
@@ -31,7 +34,7 @@ type poll struct {
 	thresholds quorum.Thresholds
 	replies    []*wire.TicketReply // by member; nil without an answer
 	failed     quorum.Set
-	isJoining  bool // the request is a wire.TicketJoin
+	isJoining  bool // a full queue may refuse the request
 	// acceptsInvitation reports whether the call would announce its patch for the value of base.
 	acceptsInvitation func(base wire.Version) bool
 }
@@ -148,10 +151,13 @@ func (c *call) selectPollInterval(quietPollCount int) (interval, window time.Dur
 
 // selectWaitAction lets a full queue refuse the call only if that leaves its outcome known, and only before it has waited.
 func (c *call) selectWaitAction() wire.TicketAction {
-	if c.ticket.state != ticketQueued && !c.mayTakeEffect() && c.env.RequiresRelease8() {
-		return wire.TicketJoin
+	switch {
+	case c.ticket.state == ticketQueued || c.mayTakeEffect() || !c.env.RequiresRelease8():
+		return wire.TicketWait
+	case c.env.Now().Sub(c.calledAt) >= minLateAge:
+		return wire.TicketJoinLate
 	}
-	return wire.TicketWait
+	return wire.TicketJoin
 }
 
 // pollQueue adds or renews the ticket, and waits for one poll interval at most.
@@ -169,7 +175,7 @@ func (c *call) pollQueue(announcement []byte, quietPollCount int) (*poll, verdic
 		return nil, verdictUnavailable, register.ErrGenerationChanged
 	}
 	p := newPoll(answers.Thresholds())
-	p.isJoining = request.Ticket.Action == wire.TicketJoin
+	p.isJoining = request.Ticket.Action.MayBeRefused()
 	p.acceptsInvitation = func(base wire.Version) bool {
 		return c.countPatchBytes() > 0 && !slices.Contains(c.announcedBaseIDs, base.ValueID())
 	}

@@ -37,7 +37,11 @@ const (
 	// The remaining actions need a map that requires release 0.8.0.
 	TicketJoin        // TicketWait, except that a full queue adds no ticket
 	TicketCollectNext // TicketRenew; if the ticket has the turn, the reply has the announcements that are new to it
+	TicketJoinLate    // TicketJoin for a call that has been delayed, which only a short queue admits
 )
+
+// MayBeRefused reports whether the reply may have the state TicketRefused.
+func (a TicketAction) MayBeRefused() bool { return a == TicketJoin || a == TicketJoinLate }
 
 // TicketRequest holds the arguments of a Ticket request, besides Request.TicketID and Request.Window.
 type TicketRequest struct {
@@ -76,7 +80,7 @@ const (
 	TicketHasTurn                     // the server has executed its Prepare
 	TicketRecorded                    // the request table of a committed version has its RequestID
 	TicketPassed                      // a committed version has reached its EndPosition
-	TicketRefused                     // the queue is full, so a TicketJoin has added no ticket
+	TicketRefused                     // the queue is full, so the request has added no ticket
 )
 
 // TicketReply holds the results of a Ticket request, in the reply and in each follow-up.
@@ -93,7 +97,7 @@ type TicketReply struct {
 func (c *codec) codeTicketRequest(r *Request) {
 	ticket := getControl(c, &r.Ticket)
 	c.codeMicroseconds(&r.Window)
-	codeEnum(c, &ticket.Action, TicketCollectNext)
+	codeEnum(c, &ticket.Action, TicketJoinLate)
 	for _, position := range []*Position{&ticket.Order, &ticket.EndPosition} {
 		c.codeVarint(&position.Counter)
 		c.codeVarint(&position.Sequence)

@@ -13,6 +13,9 @@ const (
 	// maxAdmittedCount and maxAdmittedBytes are what the batches of one second decide at a round trip of 30 ms.
 	maxAdmittedCount = 2048
 	maxAdmittedBytes = 24 * wire.MaxCollectBytes
+	// maxLateCount admits a burst of 200 delayed writers, but not the backlog of a long stall. The members and
+	// the clients have the least CPU time to spare after one, and the backlog's calls are near their deadlines.
+	maxLateCount = 256
 	// maxAdmittedWait is the wait of the first ticket. It covers the writers that need a turn each, and slow machines.
 	maxAdmittedWait = 2 * time.Second
 )
@@ -58,10 +61,13 @@ func (q *queue) hasSpaceForTicket(clientID string) bool {
 	return clientTicketCount < maxTicketCount-len(q.tickets) && q.budget.hasSpace(clientID, ticketOverheadBytes)
 }
 
-// isFull reports whether q refuses a wire.TicketJoin.
-func (q *queue) isFull() bool {
-	if len(q.ready) < minAdmittedCount {
+// refusesAction reports whether q is too long for a new ticket.
+func (q *queue) refusesAction(action wire.TicketAction) bool {
+	if len(q.ready) < minAdmittedCount || !action.MayBeRefused() {
 		return false
+	}
+	if action == wire.TicketJoinLate && len(q.ready) >= maxLateCount {
+		return true
 	}
 	isSlow := q.now-q.ready[0].addedAt >= maxAdmittedWait
 	return isSlow || len(q.ready) >= maxAdmittedCount || q.offers.totalBytes >= maxAdmittedBytes

@@ -43,16 +43,18 @@ func (f *fixture) checkIndexes() {
 
 func TestFullQueueRefusesOnlyNewTicketsThatAskToJoin(t *testing.T) {
 	for name, test := range map[string]struct {
+		action        wire.TicketAction
 		patchBytes    uint32
 		age           time.Duration
 		expectedCount uint64
 	}{
-		"many writers":  {0, 0, maxAdmittedCount},
-		"large patches": {4096 - wire.QueueItemOverheadBytes, 0, maxAdmittedBytes / 4096},
-		"slow turns":    {0, maxAdmittedWait, minAdmittedCount},
+		"many writers":  {wire.TicketJoin, 0, 0, maxAdmittedCount},
+		"late writers":  {wire.TicketJoinLate, 0, 0, maxLateCount},
+		"large patches": {wire.TicketJoin, 4096 - wire.QueueItemOverheadBytes, 0, maxAdmittedBytes / 4096},
+		"slow turns":    {wire.TicketJoin, 0, maxAdmittedWait, minAdmittedCount},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, join := newFixture(t), wire.TicketRequest{Action: wire.TicketJoin, PatchBytes: test.patchBytes}
+			f, join := newFixture(t), wire.TicketRequest{Action: test.action, PatchBytes: test.patchBytes}
 			f.sendTicket(1, join)
 			for endsAt := f.now + test.age; f.now < endsAt; f.sendTicket(1, join) {
 				f.advanceTime(testLease / 2)

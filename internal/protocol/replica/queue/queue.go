@@ -125,13 +125,13 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 			return q.collectNextBatch(t)
 		}
 		return &wire.TicketReply{}
-	case wire.TicketWait, wire.TicketJoin:
+	case wire.TicketWait, wire.TicketJoin, wire.TicketJoinLate:
 		q.endTurn(request.TicketID)
 	}
 	q.recordVersion(state.Highest)
 	isNew := t == nil
 	switch {
-	case isNew && arguments.Action == wire.TicketJoin && q.isFull():
+	case isNew && q.refusesAction(arguments.Action):
 		return &wire.TicketReply{State: wire.TicketRefused}
 	case isNew && !q.hasSpaceForTicket(caller.ClientID):
 		return nil

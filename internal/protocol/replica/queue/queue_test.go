@@ -284,7 +284,7 @@ func TestRandomRequestsLeakNothing(t *testing.T) {
 				func() { f.HandleCommit(f.now, wire.RecordID{}, f.sendStore(number, number, writer)) },
 				func() { f.advanceTime(time.Duration(number) * 10 * time.Millisecond) },
 				func() {
-					action, end := wire.TicketAction(random.IntN(6)), wire.Position{Counter: number}
+					action, end := wire.TicketAction(random.IntN(7)), wire.Position{Counter: number}
 					f.sendTicket(writer, wire.TicketRequest{
 						Action: action, EndPosition: end, Announcement: make([]byte, number*2700), PatchBytes: uint32(writer%2) * 16_000,
 					})

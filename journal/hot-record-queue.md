@@ -1,0 +1,95 @@
+# The queue of a hot record
+
+## Problem
+
+The national load gives the hottest record 10,000 reads and 1,000 edits a second. In release 0.7.0:
+
+- After a stall of 1 s, that record never recovered. Each request scanned the whole queue under one lock, and each waiter polled ten members twice a second.
+- Patches of 1 KB were limited to 1,000 a second, so their backlog never shrank.
+- `PutIf` calls and bursts of plain writes had a p99 of about 170 ms. The target is 140 ms, twice the network's limit.
+- A read of a hot list received three to five copies of it, and one of 200 KB needed handshakes.
+
+"Model" means `BenchmarkHotRecordModel` in the simulator: production code without CPU time, at 2 to 30 ms beside two forgers, with one to five seeds.
+"Real" means ten server processes and the load on four shared cores, in single runs. Those cores cannot offer 1,000 patches a second.
+
+## Indexes and admission
+
+| Waiting writers | 64 | 512 | 2,048 | 4,095 |
+|---|---|---|---|---|
+| A poll in 0.7.0, µs | 3 | | | 102 |
+| A poll now (`BenchmarkTicket`) | 0.6 | 0.6 | 0.6 | 0.9 |
+| A release and a new ticket | 2.7 | 2.8 | 4.3 | 4.6 |
+
+A request visits only the tickets whose state it changes. The ordered lists are sorted slices, so an insertion still moves up to 4,096 pointers. Only a new version visits all tickets.
+The indexes alone left every figure of the model unchanged, which was the test that they decide as the scans did.
+
+Admission could have divided the queue's length by a measured rate. That rate is zero when a burst begins and after a stall, which is when the queue fills.
+The limits are therefore static, and the first writer's wait covers slow turns and slow machines. A refusal needs x members, so that two liars and one stuck member cannot deny service.
+
+| Model: 60 calls of `Update` a second | Applied a second | p99 | The excess fails after |
+|---|---|---|---|
+| 0.7.0 | 34 | 10 s | 10 s |
+| With admission | 38 | 3.1 s | 56 ms |
+
+## Series of batches
+
+| Model | One batch in a turn | Series |
+|---|---|---|
+| Patches of 4 KB in overload, applied a second | 225 | 327 |
+| p99 of 1,000 patches of 1 KB a second | 1,493 ms, and growing | 433 ms |
+| p99 of 1,000 patches of 200 bytes a second | 237 ms | 237 ms, without any series |
+
+Those runs still had a search of the request IDs' chunks in each batch. The final figures are below.
+
+A series that starts at half a batch raised the last row to 248 ms: it collects each batch one round trip early, and a tenth to a half of the youngest patches lack the proof of order. It now starts at three quarters.
+Ordering tickets by their calls' start, or omitting young tickets from a batch, did not lower those omissions measurably.
+
+A larger batch would need no new rule, and was not built. Every member sends the whole batch, so 240 KiB would be a burst of 2.4 MB into one workstation's socket.
+A series has the same ten copies at a steady 160 Mbit/s. The next step is for most members to send digests.
+
+The queue now invites three batches ahead. That triples the announcements that a new value invalidates, which hurts on slow links (the known issue slow-announcements).
+With patches of 14 KB on links of 2 Mbit/s, 4 of 1,500 seeds missed the progress limit, so the simulator's large patches use only fast links.
+
+## Conflicts and plain writes
+
+The first guess was that stale `PutIf` calls wait needlessly. In fact nearly every caller has just read the current ETag, and waits for the one that wins. The tail was the winner's second attempt.
+
+| Model, each row added to the previous ones | `PutIf` p99, ms | Applied a second | Burst on an edited record, p99 |
+|---|---|---|---|
+| 0.7.0 | 172 | 10.5 | 166 |
+| A replaced ETag is answered from a read | 174 | 10.0 | |
+| A declined Prepare ends after 2b+2 replies | 147 to 154 | 11.2 | |
+| A hot record gives turns only to tickets | 160 | 11.5 | 163 |
+| Tickets are ordered by their arrival, and not by their call's start | 144 | 11.9 | 122 |
+| A writer that takes over a turn may share its round | 128 | 12.0 | |
+
+The p99 depends on two or three turns in a run, so differences of 15 ms are noise.
+
+These failed:
+
+- A higher minimum round for the earlier ticket gave 147 to 173 ms.
+- Sharing a round among all proposers kept an agent's concurrent ballots from converging in one scripted test. Only tickets share it.
+- Ending every declined turn early lost writes behind abandoned tickets. Only calls that expect one ETag do so.
+
+| Model: 200 plain writers of an unedited record | Write p99, ms | Read p99 |
+|---|---|---|
+| 0.7.0: one writer in a round trip stores at once, and the others wait up to 5 | 168 | 35 |
+| They wait up to 2.7 | 135 | 48 |
+| They also seal with their call's start time, and wait 2 to 2.8 | 138 | 35 |
+| Two writers store at once (chosen) | 138 | 31 |
+| Three | 138 | 32 |
+
+## One copy of a hot value
+
+A workstation usually reads a record once, so the members must decide. They omit the value of a record that costs them 500 kB/s. Cold records keep their single round.
+
+| Model: a list of 20 KB is fetched | Read p50; p99, ms |
+|---|---|
+| With the pages, up to five times (0.7.0) | 20; 30 |
+| After q pages | 26; 40 |
+| After x pages | 25; 36 |
+| After b+1 equal pages (chosen) | 22; 35 |
+
+So one copy costs 5 ms of the p99 on an idle network. Spreading a large value's parts over several members would hide who has forged one, so all parts come from one member.
+
+REALFIGURES
