@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,8 +11,11 @@ import (
 // The queue invites the patches of three batches, because a series collects each batch
 // a round trip before its Store, and an invitation takes another one.
 const (
-	maxWindowBytes = 3 * wire.MaxCollectBytes
-	maxWindowCount = 3 * wire.MaxBatchCount
+	windowBatchCount = 3
+	maxWindowBytes   = windowBatchCount * wire.MaxCollectBytes
+	maxWindowCount   = windowBatchCount * wire.MaxBatchCount
+	// minWindowCount is the lowest result of adaptWindow.
+	minWindowCount = 64
 )
 
 // offer is the part of a ticket that lets the writer with the turn execute its request.
@@ -31,6 +35,8 @@ type offerList struct {
 	tickets                  ticketList
 	totalBytes               int
 	windowCount, windowBytes int
+	countLimit               int  // of the window; 0 means maxWindowCount
+	isCollected              bool // a writer has received announcements since the last Store
 }
 
 func (l *offerList) getWindow() []*ticket { return l.tickets[:l.windowCount] }
@@ -58,10 +64,26 @@ func (q *queue) setOfferBytes(t *ticket, offerBytes int) {
 	if offerBytes != 0 && l.tickets.insertTicket(t) < l.windowCount {
 		q.setInWindow(t, true)
 	}
-	for l.windowBytes > maxWindowBytes || l.windowCount > maxWindowCount {
+	q.fitWindow()
+}
+
+// adaptWindow follows a Store that has decided decidedCount offers. If CPU time is short, most announcements come
+// too late for their batch. Inviting them all again for each value would use up that time, and keep the batches small.
+func (q *queue) adaptWindow(decidedCount int) {
+	if l := &q.offers; l.isCollected {
+		l.isCollected = false
+		l.countLimit = min(max(windowBatchCount*decidedCount, minWindowCount), maxWindowCount)
+		q.fitWindow()
+	}
+}
+
+func (q *queue) fitWindow() {
+	l := &q.offers
+	countLimit := cmp.Or(l.countLimit, maxWindowCount)
+	for l.windowBytes > maxWindowBytes || l.windowCount > countLimit {
 		q.setInWindow(l.tickets[l.windowCount-1], false)
 	}
-	for l.windowCount < min(len(l.tickets), maxWindowCount) {
+	for l.windowCount < min(len(l.tickets), countLimit) {
 		next := l.tickets[l.windowCount]
 		if l.windowBytes+next.offerBytes > maxWindowBytes {
 			break
@@ -151,6 +173,7 @@ func (q *queue) collectAnnouncements(collector *ticket, isFirstBatch bool) (anno
 	if !isFirstBatch {
 		sent.dueStoreCount = len(q.series.valueIDs) + 2
 	}
+	q.offers.isCollected = true
 	freeBytes := wire.MaxCollectBytes
 	for _, t := range q.offers.getWindow() {
 		if t == collector || !q.hasValidAnnouncement(t) || (!isFirstBatch && t.delivery.nonce == sent.nonce) {

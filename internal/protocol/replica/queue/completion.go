@@ -60,11 +60,13 @@ func (t *ticket) coverIfReached(now time.Duration, position wire.Position) {
 // coverTickets follows the admission of version, whose request table the server has verified.
 func (q *queue) coverTickets(version wire.Version, encodedTable []byte) {
 	stored := storedTable{version: version, encoded: encodedTable}
+	offerCount := len(q.offers.tickets)
 	q.findEntries(&stored)
 	for _, t := range q.listAll() {
 		t.coverIfReached(q.now, version.Position())
 		q.updateIndexesIfCovered(t)
 	}
+	q.adaptWindow(offerCount - len(q.offers.tickets))
 	q.forgetLastStore()
 	if byteCount := stored.countBytes(); len(q.tickets) > 0 && q.budget.hasSpace("", byteCount) {
 		stored.encoded = slices.Clone(encodedTable)

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ func (f *fixture) checkIndexes() {
 		return
 	}
 	var ready, window ticketList
-	freeBytes := maxWindowBytes
+	freeBytes, countLimit := maxWindowBytes, cmp.Or(q.offers.countLimit, maxWindowCount)
 	for _, t := range slices.SortedFunc(maps.Values(q.tickets), compareTickets) {
 		open := &t.subscription
 		if state := q.computeState(t); q.now < open.expiresAt && open.remainingCount > 0 && state != open.reportedState {
@@ -31,7 +32,7 @@ func (f *fixture) checkIndexes() {
 			continue
 		}
 		ready = append(ready, t)
-		if freeBytes -= t.countOfferBytes(); t.countOfferBytes() > 0 && freeBytes >= 0 {
+		if freeBytes -= t.countOfferBytes(); t.countOfferBytes() > 0 && freeBytes >= 0 && len(window) < countLimit {
 			window = append(window, t)
 		}
 	}

@@ -85,3 +85,18 @@ func TestSeriesOfAWriterThatReleasesOrCrashesEnds(t *testing.T) {
 		f.checkState(6, wire.TicketInvited)
 	}
 }
+
+func TestQueueInvitesThreeTimesWhatTheLastBatchHasDecided(t *testing.T) {
+	f := newFixture(t)
+	f.joinQueue(1)
+	var requestIDs []uint64
+	for writer := uint64(2); writer <= 300; writer++ {
+		f.sendTicket(writer, wire.TicketRequest{PatchBytes: 100})
+		requestIDs = append(requestIDs, writer)
+	}
+	f.checkState(300, wire.TicketInvited)
+	f.checkCollection(wire.TicketCollect)
+	f.storeBatch(1, false, requestIDs[:30]...)
+	f.checkState(31+90, wire.TicketInvited)
+	f.checkState(31+91, wire.TicketWaiting)
+}
