@@ -13,11 +13,12 @@ const (
 	// maxAdmittedCount and maxAdmittedBytes are what the batches of one second decide at a round trip of 30 ms.
 	maxAdmittedCount = 2048
 	maxAdmittedBytes = 24 * wire.MaxCollectBytes
-	// maxLateCount admits a burst of 200 delayed writers, but not the backlog of a long stall. The members and
-	// the clients have the least CPU time to spare after one, and the backlog's calls are near their deadlines.
-	maxLateCount = 256
-	// maxAdmittedWait is the wait of the first ticket. It covers the writers that need a turn each, and slow machines.
+	// Above the burstCount writers that a record must serve, a queue is also full if its first ticket has waited for
+	// maxAdmittedWait, or for a late call. After a stall, CPU time is short, and such calls are near their deadlines.
+	burstCount      = 200
 	maxAdmittedWait = 2 * time.Second
+	// maxBurstWait replaces maxAdmittedWait in a shorter queue. It is half of the default timeout.
+	maxBurstWait = 5 * time.Second
 )
 
 const (
@@ -66,9 +67,9 @@ func (q *queue) refusesAction(action wire.TicketAction) bool {
 	if len(q.ready) < minAdmittedCount || !action.MayBeRefused() {
 		return false
 	}
-	if action == wire.TicketJoinLate && len(q.ready) >= maxLateCount {
+	wait := q.now - q.ready[0].addedAt
+	if len(q.ready) >= burstCount && (action == wire.TicketJoinLate || wait >= maxAdmittedWait) {
 		return true
 	}
-	isSlow := q.now-q.ready[0].addedAt >= maxAdmittedWait
-	return isSlow || len(q.ready) >= maxAdmittedCount || q.offers.totalBytes >= maxAdmittedBytes
+	return wait >= maxBurstWait || len(q.ready) >= maxAdmittedCount || q.offers.totalBytes >= maxAdmittedBytes
 }

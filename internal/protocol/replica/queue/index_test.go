@@ -49,10 +49,11 @@ func TestFullQueueRefusesOnlyNewTicketsThatAskToJoin(t *testing.T) {
 		age           time.Duration
 		expectedCount uint64
 	}{
-		"many writers":  {wire.TicketJoin, 0, 0, maxAdmittedCount},
-		"late writers":  {wire.TicketJoinLate, 0, 0, maxLateCount},
-		"large patches": {wire.TicketJoin, 4096 - wire.QueueItemOverheadBytes, 0, maxAdmittedBytes / 4096},
-		"slow turns":    {wire.TicketJoin, 0, maxAdmittedWait, minAdmittedCount},
+		"many writers":    {wire.TicketJoin, 0, 0, maxAdmittedCount},
+		"late writers":    {wire.TicketJoinLate, 0, 0, burstCount},
+		"large patches":   {wire.TicketJoin, 4096 - wire.QueueItemOverheadBytes, 0, maxAdmittedBytes / 4096},
+		"slow turns":      {wire.TicketJoin, 0, maxAdmittedWait, burstCount},
+		"very slow turns": {wire.TicketJoin, 0, maxBurstWait, minAdmittedCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, join := newFixture(t), wire.TicketRequest{Action: test.action, PatchBytes: test.patchBytes}
