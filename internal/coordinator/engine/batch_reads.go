@@ -8,6 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/rpc"
 	"pickett.example/maskstore/internal/util/prefetch"
 )
 
@@ -177,8 +178,7 @@ func (b *readBatch) queueRequest(o *batchRead, request *wire.Request, members qu
 		if s.frames.GetCount() == 0 {
 			b.recipients = append(b.recipients, s)
 		}
-		s.frames.Add(b.frame, uint64(tag)|uint64(member)<<8)
-		s.hasAwaitedFrame = s.hasAwaitedFrame || (request.Kind != wire.KindCommit && (o.plan.relied | o.plan.narrow).Contains(member))
+		s.frames.Add(b.frame, uint64(tag)|uint64(member)<<8, rpc.IsAwaitable(request) && o.plan.relied.Contains(member))
 	}
 }
 
@@ -195,9 +195,9 @@ func (b *readBatch) Send(member int, _ uint32, request *wire.Request) error {
 // sendFrames ends the start of a batch.
 func (b *readBatch) sendFrames(now time.Duration) {
 	for _, s := range b.recipients {
+		isAwaited := s.frames.HasAwaitableFrame()
 		s.peer.SendFrames(now, &s.frames, b, minRequestTimeout)
-		b.engine.scheduler.markUnflushed(s, s.hasAwaitedFrame)
-		s.hasAwaitedFrame = false
+		b.engine.scheduler.markUnflushed(s, isAwaited)
 	}
 	b.recipients = b.recipients[:0]
 	b.plan = nil

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -120,10 +119,7 @@ func (s *scheduler) deferTimer(j *job) bool {
 // startBatch starts the jobs that have a slot, and writes the queued requests of every server.
 func (s *scheduler) startBatch() {
 	s.mutex.Lock()
-	timeout := cmp.Or(s.limits.RoundTimeout, time.Duration(s.roundTimeout.Load()))
-	if s.operationCount < s.limits.SaturationCount || s.engine.planner.expectsLargeValues() {
-		timeout = 0
-	}
+	timeout := s.getRoundTimeoutLocked()
 	leadsRounds := s.getPhase() == roundEnding || timeout > 0
 	if leadsRounds {
 		s.phase.Store(uint32(roundEnding))

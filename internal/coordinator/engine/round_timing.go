@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -18,6 +19,10 @@ const (
 	minRoundTimeout = time.Millisecond
 	// maxRoundTimeout bounds a round on a local network.
 	maxRoundTimeout = 100 * time.Millisecond
+	// From minPipelinedCount operations, about pipelineDepth batches are in flight. Each is still large enough
+	// to share its system calls, and the client and the servers work at the same time.
+	minPipelinedCount = 192
+	pipelineDepth     = 4
 
 	// A server that has let maxRoundMissCount of its last eight rounds time out is not awaited for unawaitedTime.
 	// Its round trips do not show that if it answers only some lookups.
@@ -43,6 +48,18 @@ func (r *ranking) chooseRoundTimeout() time.Duration {
 	default: // Such rounds end by their timeout, and an exchange waits for one at each end.
 		return min(delay, maxBatchDelay) / 2
 	}
+}
+
+// getRoundTimeoutLocked returns the timeout of the next round, or 0 for none.
+func (s *scheduler) getRoundTimeoutLocked() time.Duration {
+	timeout := cmp.Or(s.limits.RoundTimeout, time.Duration(s.roundTimeout.Load()))
+	switch {
+	case s.operationCount < s.limits.SaturationCount || s.engine.planner.expectsLargeValues():
+		return 0
+	case s.operationCount >= minPipelinedCount:
+		return min(timeout, max(time.Duration(s.queueingDelay.Load())/pipelineDepth, minRoundTimeout))
+	}
+	return timeout
 }
 
 // findAwaitedMembers returns the members on which a plan relies. The b slowest ones never delay a round.

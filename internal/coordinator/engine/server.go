@@ -14,10 +14,8 @@ import (
 type server struct {
 	cluster.Server
 	peer *rpc.Peer
-	// These belong to the readBatch.
-	frames          rpc.Frames
-	hasAwaitedFrame bool
-
+	// These belong to the goroutine that leads the rounds.
+	frames rpc.Frames
 	roundMisses
 
 	isUnflushed           atomic.Bool  // listed in scheduler.unflushed

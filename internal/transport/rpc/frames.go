@@ -29,6 +29,8 @@ type FrameHandler interface {
 type Frames struct {
 	Bytes []byte
 	tags  []uint64 // one for each frame
+	// awaitableCount is the number of frames up to the last one for which a Round may wait.
+	awaitableCount int
 	// The Peer sets these. The Attempt has the ID of the first frame.
 	LastID      uint64
 	LookupCount int
@@ -37,11 +39,17 @@ type Frames struct {
 // MaxFramesReplyBytes is the reply limit of the lookups in Frames.
 var MaxFramesReplyBytes = maxSmallReplyBytes
 
-// Add appends a copy of frame, whose reply gets tag.
-func (f *Frames) Add(frame []byte, tag uint64) {
+// Add appends a copy of frame, whose reply gets tag. isAwaitable implies IsAwaitable.
+func (f *Frames) Add(frame []byte, tag uint64, isAwaitable bool) {
 	f.Bytes = append(f.Bytes, frame...)
 	f.tags = append(f.tags, tag)
+	if isAwaitable {
+		f.awaitableCount = len(f.tags)
+	}
 }
+
+// HasAwaitableFrame reports whether a Round can wait for one of the frames.
+func (f *Frames) HasAwaitableFrame() bool { return f.awaitableCount > 0 }
 
 // GetCount returns the number of frames.
 func (f *Frames) GetCount() int { return len(f.tags) }
@@ -84,8 +92,11 @@ func (p *Peer) trySendFrames(now time.Duration, frames *Frames, handler FrameHan
 			c.handler, c.tag, c.kind, c.state = handler, frames.tags[index], kind, callWaiting
 			c.queuedAt, c.expiresAt, c.deadline = now, expiresAt, attempt.Deadline
 			c.replyLimit = int32(MaxFramesReplyBytes)
-			frames.LastID, p.lastLookupID = c.id, c.id
+			frames.LastID = c.id
 			frames.LookupCount++
+		}
+		if index+1 == frames.awaitableCount {
+			p.lastLookupID = frames.LastID
 		}
 		attempt.ID = cmp.Or(attempt.ID, frames.LastID)
 		wire.NumberRequest(body, frames.LastID, attempt.QueueingDelay)

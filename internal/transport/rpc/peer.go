@@ -153,7 +153,7 @@ func (p *Peer) SendValue(
 	if request.Kind == wire.KindTicket {
 		c.ticketNumber = p.health.ticketLoss.allocateNumber()
 	}
-	if request.Kind.IsLookup() {
+	if IsAwaitable(request) {
 		p.lastLookupID = c.id
 	}
 	if p.largeBytes == 0 {

@@ -64,7 +64,12 @@ func (r *Round) SetOpen(isOpen bool) {
 	r.isOpen.Store(isOpen)
 }
 
-// Await makes the Round incomplete until p has answered its latest lookup, and reports whether that is outstanding.
+// IsAwaitable reports whether a Round may wait for request. The reply to any other may wait for a disk.
+func IsAwaitable(request *wire.Request) bool {
+	return request.Kind == wire.KindQuery || (request.Kind.IsLookup() && request.ValueChoice == wire.ValueNone)
+}
+
+// Await makes the Round incomplete until p has answered the latest such request, and reports whether that is outstanding.
 func (r *Round) Await(p *Peer) (isAwaited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
