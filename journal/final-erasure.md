@@ -35,3 +35,16 @@ import's ledgers, and a patient's former chart. They can go once those are gone.
 
 `TestErasureIsFinal` in internal/harness/simulation has failed writes, old volumes, lost disks, `recover`, `settle`,
 membership changes, and liars that forge or withhold tombstones.
+
+It passed 50,000 seeds. These seeds failed when a rule was removed:
+
+| Removed rule | Failed seeds |
+|---|---|
+| One copy ends a read | 47 of 100 |
+| The signature is verified | 44 of 100 |
+| A read stores the tombstone before it answers | 8 of 100 |
+| `recover` and `settle` take one copy | 5 of 100 |
+| A scan completes one copy | 1 of 3,000 |
+
+That model has no archives or backups. `TestNoSequenceOfCommandsReturnsAnErasedValue` in internal/clinical/fhirimport has
+the restores, and `TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue` in test/e2e the archives.

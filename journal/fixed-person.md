@@ -27,3 +27,5 @@ given name from a twin, but the writer knows.
 
 `TestNoUndeclaredWriteGivesAChartAnotherPerson` reads each accepted value with a lenient parser. It showed that a
 `Patient` in invalid JSON could follow a deletion. It models one record, without imports or restores.
+The client of `TestNoSequenceOfFaultsGivesAWrongChart` tries another person in every chart that has had a `Patient`.
+Without the guard, 20 of its 112 seeds fail. It still registers no first `Patient` beside another person's entries.

@@ -17,3 +17,4 @@ A new erasure is final, so no test can write its key again. `bulktest.UseUnsigne
 | `TestClientCannotOverwriteTheFleetUpdateOfAnotherHost`, `TestCallsThatKeepAValueExcludeUnfinishedWrites` | The first is no longer expected to fail. In both, the administrator prepares the ballot of the host's record. | A client may no longer prepare it. |
 | `TestRestoreTakesNoFailedWriteOfAFastClockForALaterOne` | The liar's case is no longer expected to fail. It has five further cases. | Fixed |
 | `TestSlowServerClocksDoNotMisdateAVersionWhileTheArchiveIsStopped` | It is now `TestWrongServerClocks…`, with up to ten wrong clocks, and is no longer expected to fail. | Fixed |
+| `TestNoSequenceOfFaultsGivesAWrongChart` | Its client also tries to replace a chart's person. | Stricter |

@@ -25,6 +25,7 @@ import (
 	"pickett.example/maskstore/internal/clinical/fhirimport/plan"
 	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/records/provenance"
 	"pickett.example/maskstore/internal/testutil/slowtest"
@@ -253,10 +254,20 @@ func formatPatientList(chartID int, person string) []byte {
 	return []byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatPerson(chartID, person) + `}]}`)
 }
 
+// replacePersonAsClient stores D without a declaration in any chart that has had a Patient, unless the guard refuses that.
+func (m *recoveryModel) replacePersonAsClient(chartID int) {
+	key, next := formatListKey(chartID, patientType), envelope.Plaintext{Value: formatPatientList(chartID, "D/1920")}
+	current, guard := m.Memory.Records[key], chart.GuardWrite(records.WriteRequest{Key: key}, false).ValueGuard
+	if !current.Version.IsZero() && !slices.Contains(m.ListCodes(key), "D") && guard.Allows(current, next) {
+		m.Memory.EditValue(key, false, func([]byte) []byte { return next.Value })
+	}
+}
+
 // writeAsClient registers D in a chart without entries, and otherwise edits the chart's allergies.
 func (m *recoveryModel) writeAsClient() {
 	chartID := m.random.IntN(3)
 	m.t.Log("client", chartID)
+	m.replacePersonAsClient(chartID)
 	if len(m.ListCodes(formatKey(chartID))) > 0 {
 		m.Memory.EditValue(formatKey(chartID), false, m.addMember)
 		return
