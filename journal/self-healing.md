@@ -46,7 +46,7 @@ Up to five sites may be down under this rule. Beyond that, one group with fewer 
 
 ## Evidence
 
-- `TestAgentsReplaceADeadSiteAndMoveItsGroupsBack` kills one of eleven server processes under load, with two healers that have only agents' certificates. No operation fails, and the history is linearizable.
+- `TestSelfHealingChangesUnderLoad` kills one of eleven server processes under load, with two healers that have only agents' certificates. No operation fails, and the history is linearizable.
 - `internal/harness/simulation/healing_test.go` covers three dead sites, a bad link, a cut-off agent, a flapping server, both rules above, and the administrator's commands.
 - `TestSelfHealingKeepsThePromises` adds hasty replacements to all faults of an ordinary seed, and every voter lies in half of the seeds. 1,200 seeds with about 1,400 amendments gave no wrong answer.
   Its first campaign found that `cluster apply` failed if an amendment preceded its first step. It now plans again.

@@ -45,7 +45,7 @@ func (f fixture) startHealer(agent *devcluster.Process) *daemon.Connection {
 	return connection
 }
 
-func TestAgentsReplaceADeadSiteAndMoveItsGroupsBack(t *testing.T) {
+func TestSelfHealingChangesUnderLoad(t *testing.T) {
 	f := startFixtureWithOptions(t, devcluster.Options{ServerCount: 11, SiteCount: 11, GroupSize: 10, PartitionCount: 16, RepairAgentCount: 2})
 	f.allowAmendments()
 	f.startHealer(f.RepairAgents[0])
