@@ -33,7 +33,7 @@ All tests are in `internal/harness/simulation`. `-vote-seeds N` lengthens the se
 - `TestVoteDecidesAtMostOneMap` runs competing proposers that crash and see random subsets of the voters, with B liars, or with B-1 liars and lost disks. 20,000 seeds had no fork.
 - `TestEveryFlawOfTheVoteCausesAFork` has six negative controls: D, C or R one lower, counting incomplete voters, two more liars, and votes that a restart loses. Each forks within about 20 seeds.
 - `TestPromisesHoldWhileEveryVoterLies` lets two directories change the members at once under load, while every server supports every ballot. About 200 of 500 seeds fork, and none has a violation.
-- The liars of all ordinary seeds support every ballot, replay proposals and report the highest round.
+- The liars of all ordinary seeds support every ballot, replay proposals and report the highest round. 2,500 new seeds with `--large-changes` signed 8,848 epochs without a violation.
 
 A map now costs three more round trips and two fsyncs on each voter. An agent sends each voter one request in 15 s.
 That interval was 10 s at first, which changed the schedule of `TestContendingEditsBesideFaultsBlockNoReads` and failed it. That test's limit holds in only 14 of 16 seeds without these requests, and in 13 with them.
@@ -42,4 +42,4 @@ That interval was 10 s at first, which changed the schedule of `TestContendingEd
 
 A command that loses the vote publishes the winner's map. The first version then took that map for the one it had planned for, so a losing `cluster apply` signed its own step on top, with the wrong previous groups.
 That step skipped a fence. The seeds missed it, because they tested the vote without commands, and competing commands only with lying voters, where nobody loses.
-It was found by reading. `TestApplyThatLosesTheVoteSignsNoStepOfItsOwn` and `TestCompetingChangesDoNotFork` now fail without the fix.
+It was found by reading. `TestApplyThatLosesTheVoteSignsNoStepOfItsOwn` and `TestCompetingChangesDoNotFork` now fail without the fix, and 250 seeds of the second pass with it.

@@ -48,8 +48,9 @@ Up to five sites may be down under this rule. Beyond that, one group with fewer 
 
 - `TestSelfHealingChangesUnderLoad` kills one of eleven server processes under load, with two healers that have only agents' certificates. No operation fails, and the history is linearizable.
 - `internal/harness/simulation/healing_test.go` covers three dead sites, a bad link, a cut-off agent, a flapping server, both rules above, and the administrator's commands.
-- `TestSelfHealingKeepsThePromises` adds hasty replacements to all faults of an ordinary seed, and every voter lies in half of the seeds. 1,200 seeds with about 1,400 amendments gave no wrong answer.
+- `TestSelfHealingKeepsThePromises` adds hasty replacements to all faults of an ordinary seed, and every voter lies in half of the seeds. 1,800 seeds with about 2,100 amendments gave no wrong answer.
   Its first campaign found that `cluster apply` failed if an amendment preceded its first step. It now plans again.
+- In one run on twelve processes with a replaced server, `export`, `erase`, `recover --dry-run` and the removal of that server succeeded. A new client could still learn the map after its signer's revocation.
 
 The seeds check no progress, and the simulator signs amendments with the authority's key. No negative control yet turns a missing rule into a wrong answer; the scripts only check that agents obey both rules.
 
@@ -58,10 +59,10 @@ The seeds check no progress, and the simulator signs amendments with the authori
 Before `init` and `finish-upgrade` set `AllowsAmendments`:
 
 1. Add `replace_after` to `repair.toml`, with a default of 15 minutes, and pass it to the agent with `Credentials.SignStatement`. Write the manual's page.
-2. Test `erase`, the archives, `recover`, `settle`, `export` and `cert revoke` while a server is replaced. `recover` ends if an amendment interrupts it. A group that stays frozen keeps the change open, and so blocks `erase`.
+2. Add tests of `erase`, the archives, `recover`, `settle` and `export` while a server is replaced. `recover` ends if an amendment interrupts it. A group that stays frozen keeps the change open, and so blocks `erase`.
 3. Keep the replacements through `cluster apply`. Today it moves the groups back to a dead server that is still in the inventory, and the agents then replace it again.
 4. An agent cannot sign the administrator's map. A command that is killed during its vote therefore stops the healing until the next command. `status` and an alert must show that.
 5. Limit the rate of the copies. A replacement has no copy ahead, and a returning server is filled from scratch.
-6. Add progress checks and negative controls to the seeds, and test a revoked agent on real processes.
+6. Add progress checks and negative controls to the seeds, and test that proposers ignore the proposal of a revoked agent.
 
 Evacuation from five survivors, leases and the gateway's downtime copy are not begun.

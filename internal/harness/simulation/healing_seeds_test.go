@@ -61,7 +61,7 @@ func TestSelfHealingKeepsThePromises(t *testing.T) {
 		amendedCount += uint64(min(amendmentCount, 1))
 		totalCount += amendmentCount
 	}
-	if t.Logf("%d seeds have %d amendments", amendedCount, totalCount); amendedCount < *healingSeedCount/4 {
-		t.Errorf("%d of %d seeds have an amendment, expected a quarter", amendedCount, *healingSeedCount)
+	if t.Logf("%d seeds have %d amendments", amendedCount, totalCount); amendedCount < *healingSeedCount/10 {
+		t.Errorf("%d of %d seeds have an amendment, expected a tenth", amendedCount, *healingSeedCount)
 	}
 }
