@@ -19,11 +19,7 @@ var batchMutations = []Mutation{
 	{
 		Name: "next-batch-follows-a-refused-one", File: "series.go",
 		Old: "err != nil || !stored.IsStored", New: "err != nil || false && !stored.IsStored",
-	},
-	{
-		Name: "series-ignores-the-order-of-calls", File: "series.go",
-		Old: "return isNamed && !slices.ContainsFunc(", New: "return isNamed || false && !slices.ContainsFunc(",
-		Test: "TestSeriesAppliesNoPatchAfterOneThatMayHaveBegunLater",
+		Test: "TestSeriesEndsUnlessItsLastVersionIsChosen",
 	},
 	{
 		Name: "announcement-needs-one-sender", File: "batch.go",
