@@ -29,7 +29,10 @@ The limits are therefore static, and the first writer's wait covers slow turns a
 | Model: 60 calls of `Update` a second | Applied a second | p99 | The excess fails after |
 |---|---|---|---|
 | 0.7.0 | 34 | 10 s | 10 s |
-| With admission | 38 | 3.1 s | 56 ms |
+| Full with 32 writers after 2 s | 38 | 3.1 s | 56 ms |
+| Full with 200 after 2 s, or with 32 after 5 s (chosen) | 40 | 5.5 s | 57 ms |
+
+The shorter limit would refuse writes of one gateway on a busy machine, which runs 128 at once.
 
 ## Series of batches
 
@@ -92,4 +95,49 @@ A workstation usually reads a record once, so the members must decide. They omit
 
 So one copy costs 5 ms of the p99 on an idle network. Spreading a large value's parts over several members would hide who has forged one, so all parts come from one member.
 
-REALFIGURES
+| Real: a read of a hot list | 0.7.0 | Now |
+|---|---|---|
+| 20 KB: received over its size; with forgers | 4.5; 5.0 | 1.43; **1.63** |
+| 20 KB: p99 in ms; with forgers | 38; 38 | 43; 45 |
+| 200 KB: bytes over its size; with forgers | 1.24; 1.39 | 1.45; 1.49 |
+| 200 KB: p99 in ms; with forgers | 81; 89 | 58; 65 |
+| 200 KB: dials; with forgers | 0.62; 0.71 | 0.23; 0.27 |
+
+Pages, follow-ups and packet headers alone are about 0.28 of 20 KB. A prefetched version that turns out to be stale adds about 0.13.
+The figures of 200 KB count TCP in both directions. Its remaining dials are probably write-backs, which was not traced. Before the parts, it had 0.8 dials and a p99 of 90 ms.
+
+## A stall on few cores
+
+The model is normal 3 s after a stall of 1 s or 10 s. Real processes were not, in one run each with 300 patches a second and a stall of 10 s. Their cores had about 10% idle time after it.
+
+| Each row added to the previous ones | Patches a second in the 8 s after the stall |
+|---|---|
+| 0.7.0 | None |
+| Indexes, admission and series | 0 to 59 |
+| A queue of 256 refuses calls that the stall has delayed | 7 to 80 |
+| The queue invites three times what the last batch has decided | 0 to 49, and 120 to 265 from the seventh second |
+
+The last change ends a feedback loop: hundreds of waiters announced their patches for each value, too late for its batch.
+Other causes remain. The clients made 2,500 handshakes, servers shed requests, and a turn's lease of 250 ms was shorter than the rounds.
+
+## Final figures of the model
+
+| Load | Result |
+|---|---|
+| 1,000 patches of 200 bytes a second, with request IDs | p99 192 ms; reads at 1.01 times their limit |
+| The same beside 10,000 reads a second, for 3 s, while each batch still searched the chunks | p99 231 ms; reads at 1.01 |
+| 1,000 patches of 1 KB | p99 323 ms |
+| 1,000 patches of 4 KB | 407 are applied with a p99 of 1.3 s. The rest is refused within 58 ms. |
+| 1,000 `PutIf` calls | p99 129 ms; 11.8 are applied |
+| 200 plain writers of an unedited record; of an edited one | p99 138 ms; 139 ms |
+| 3 s after a stall of 1 s at 1,000 patches a second; of 10 s at 300 | p99 191 ms; 176 ms, and no failure |
+
+1,500 seeds with patches stored 615 further batches without a wrong answer. Seed 495 catches a series that goes on after a refused Store.
+No seed caught a series that ignores the proof of order in a run of four minutes, so that rule has only a scripted test.
+
+## What remains
+
+- Run `hottest-record`, its variants and `BenchmarkHottestRecordPatches` on dedicated cores, for 20 minutes. No real run has had the full rate.
+- Let leases follow the rounds' real duration when CPU time is short.
+- Collect digests from most members, and announce a patch again without its text.
+- The local scenario `hot-record` is limited by CPU time for datagrams, which this work has not changed.
