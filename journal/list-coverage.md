@@ -41,6 +41,9 @@ It checks the record and both kinds of search after every write. The rule as fir
 
 An older test found one more. A member without resources has no binding, and so appears to join with its first change. `--member-history` therefore counts only if every increment since the last complete export had it.
 
+With one part of the rule removed, the model's 60 default seeds fail as follows: every list complete, 23 seeds; filters ignored, 7; no revocation by an increment, 1.
+None fails if an unfinished run grants coverage, so `TestOnlyAFinishedRunGrantsCoverage` checks that.
+
 ## Where the design was changed
 
 - **An empty subset is an error.** The design served it with `SUBSETTED` and no `total`. A client that ignores the tag would show "no allergies".
