@@ -22,7 +22,23 @@ The runs below had four cores of a machine whose other cores were busy. Its cach
 My first guess was that the shards alone would suffice. But each of a read's ten reports missed the cache about three times in Go's maps, which was 22 of the 93 CPU seconds.
 The last change saves no CPU time. Before it, all 480 polls arrived together, and a goroutine that was preempted with a shard's mutex waited behind hundreds of others while cores were idle.
 
-MEASUREMENTS
+The final code and release 0.7.0 then ran alternately at 100,000/s, with their directories in memory and a load average of about 80 on 32 cores:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.7.0 for 20 s: operations followed each second | 35,000 | 34,000 | 31,000 |
+| Values lost | 13,596 | 10,988 | 15,592 |
+| Now, for 40 s: largest lag | 1.5 s | 2.3 s | 4.8 s |
+| CPU for each operation, and values lost | 32 µs, 0 | 33 µs, 0 | 34 µs, 0 |
+
+So the archive follows that rate on 3.3 of its four cores, and a compaction or another process then takes it past the target of 2 s.
+These are single runs, of which the first two shared their cores with other tests:
+
+| Case | Result |
+|---|---|
+| Eight archives on the same four cores, at 40,000/s | Each sampled value was on exactly two. The cores were full, and the lag reached 17 s. |
+| The only archive stops for a minute at 50,000/s | No value was lost. Catching up took 92 s, and a period that is read so late counts as a gap. |
+| Ten million reads of distinct records by 500,000 clients | 51.6 bytes for each; a chart's audit takes 0.54 s in the archive. |
 
 The limit is about 8 µs: decoding twelve entries, one cache miss for each, and writing 900 bytes. What stands in the way is Pebble (10 µs for memtables, flushes and compactions), the vote (8 µs), the fetches (3 µs) and the garbage collector (2 µs).
 
@@ -72,4 +88,5 @@ Blocks of reads for each flush would be smaller, but an audit would then scan a 
 
 - A new archive must be added to `repair_agents` on every host. A host that lacks it sees gaps.
 - A read during an archive's restart still gets the time of the restart, because a journal has no time for reads.
+- An archive that needs over 20 s to catch up after a restart reports a gap although it has lost nothing, because its votes expire by the clock. They should expire by the journals' progress.
 - No run had eight archives on their own machines, or the real transport at 100,000 operations a second.
