@@ -1,5 +1,7 @@
 # Ages of request IDs from the servers' uptimes
 
+Release 0.8.0 replaced this design with [held serials](request-chunks.md#expiry).
+
 **Decision:** a request table stores the members' uptimes at one of its times. Each writer shifts the table's times so that their ages equal what b+1 uptimes prove.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Retaining request IDs for 15 minutes at any rate
 
+Release 0.8.0 moved these IDs to [chunks](request-chunks.md#where-the-ids-go).
+
 ## The problem
 
 A request table kept 1,024 entries, which [a burst replaced in 2 s](bugs/burst-evicts-a-recent-request.md). A repetition then took effect twice.

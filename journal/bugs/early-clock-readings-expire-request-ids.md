@@ -1,6 +1,6 @@
 # A Prepare's early clock readings expire a record's request IDs
 
-- **IDs:** s4core-1, s4core-2. **Promises:** C8, C9, and F1 under F3 and F4. **Status:** s4core-1 is fixed, and s4core-2 narrowed. **Found by:** a model-run tester of the core.
+- **IDs:** s4core-1, s4core-2. **Promises:** C8, C9, and F1 under F3 and F4. **Status:** s4core-1 is fixed, and s4core-2 was narrowed, and then fixed in 0.8.0 by [held serials](../request-chunks.md#expiry). **Found by:** a model-run tester of the core.
 - **Symptom:** A PUT with an `Idempotency-Key` stores 50 mg, and later writes end with 5 mg. Seconds after the first copy, its repetition gets 204 and stores 50 mg again. Nobody lies.
   The record has forgotten all but its last four IDs. Requests with one expected version stay safe.
 - **Both begin alike:** Three servers answer another writer's Prepare, and that writer pauses. Afterwards the other servers answer first. The Prepare keeps the three early readings beside a base from after the pause.

@@ -1,6 +1,6 @@
 # A repeated request is not recognized after a restore or an upgrade
 
-- **ID:** 0.6 listed-3. **Status:** fixed, except after a move to other secrets and fast clocks. **Found by:** model-run testers of request IDs.
+- **ID:** 0.6 listed-3. **Status:** fixed. The case of a move to other secrets with fast clocks was fixed in 0.8.0 by [held serials](../request-chunks.md#expiry). **Found by:** model-run testers of request IDs.
 
 | Symptom | Cause | Fix |
 |---|---|---|

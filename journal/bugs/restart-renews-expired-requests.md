@@ -1,6 +1,6 @@
 # A restart of the servers makes expired requests refuse new writes
 
-- **IDs:** s3write-1, s3write-5. **Promises:** F5, and the 15 minutes that the manual states for a move and for FHIR repetitions. **Status:** fixed, except for the variant. Both were new since cde44df9.
+- **IDs:** s3write-1, s3write-5. **Promises:** F5, and the 15 minutes that the manual states for a move and for FHIR repetitions. **Status:** fixed in 0.7.0, except for the variant. Release 0.8.0 accepts it again, as [the price](../request-chunks.md#expiry) of fixing restart-step. Both were new since cde44df9.
 - **Found by:** a model-run tester of the fixes of request IDs.
 - **s3write-1:** A record is written shortly before a move to other secrets. 16 minutes later such records accept writes again. After a rolling restart, each new HTTP write without `If-Match` gets 504.
 - **s3write-5:** 16 minutes after a FHIR create, an equal one adds another order. After a rolling restart it gets 409, and is told that the list no longer has its resource.

@@ -6,6 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/scan"
@@ -87,10 +88,15 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 	return p.reportRecord(outcome, c, selected.Value)
 }
 
+// mayHaveValue is false for an auxiliary register, and for a chunk of request IDs, whose digest shows whether it is stale.
+func (o *recordOutcome) mayHaveValue() bool {
+	return !auxiliary.IsRegisterVersion(o.version) && !requesttable.IsChunk(o.record, &o.version)
+}
+
 // reportRecord reports a record that is not proven current.
 func (p *partitionRecovery) reportRecord(outcome *recordOutcome, c copies, value []byte) error {
 	version := outcome.version
-	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !auxiliary.IsRegisterVersion(version) {
+	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && outcome.mayHaveValue() {
 		return p.recovery.options.ReportRecord(RecoveredRecord{
 			Record: outcome.record, Verdict: outcome.verdict, Version: version, Value: value,
 			WitnessIDs: outcome.witnessIDs,

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/auxiliary"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -250,7 +249,7 @@ func (p *partitionRecovery) disputeMissedWrite(outcome *recordOutcome, pages []*
 func (p *partitionRecovery) addActivations() error {
 	counts, summary := map[Verdict]int{}, &p.recovery.summary
 	for _, outcome := range p.outcomes {
-		if p.needsVerdict(outcome.inactive) && (outcome.verdict == VerdictUndecided || !auxiliary.IsRegisterVersion(outcome.version)) {
+		if p.needsVerdict(outcome.inactive) && (outcome.verdict == VerdictUndecided || outcome.mayHaveValue()) {
 			counts[outcome.verdict]++
 		}
 	}

@@ -186,6 +186,19 @@ func (e *exchange) answerWriter() {
 	})
 }
 
+// forgeSerials claims that every request has expired, and that none is in a chunk.
+func (e *exchange) forgeSerials(reply *wire.Reply) {
+	if !e.behavior.claimsView() {
+		return
+	}
+	if e.request.AsksHeldSerial {
+		reply.HeldSerial = wire.WholeTableHeld - 1
+	}
+	if len(e.request.AbsenceQueries) > 0 {
+		reply.AbsentSerial = wire.WholeTableHeld - 1
+	}
+}
+
 func (l *Liar) noteBallot(ballot wire.RecordBallot) {
 	if !ballot.IsZero() {
 		l.hasSeenBallot.Store(true)
