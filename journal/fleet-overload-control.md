@@ -31,6 +31,10 @@ Bits of the message ID would have needed a marker, and so a shorter random part.
 
 **Few clients are never shed.** An import or a gateway that saturates the servers bounds its own calls, and refusals would only fail it. A queue that drains, as after a pause, starts no shedding either.
 
+**Only a sustained overload fails a call.** The first version shed calls from a delay of 30 ms on, and failed them at once. A host that stalled its virtual cores then failed calls far below the capacity, and so did 400 callers in a closed loop on busy cores.
+Now a server sheds only redundant requests below 200 ms, and its refusals ask for a retry until it has shed calls for 2 s. The price is paid in a surge's first 3 s: a call then sends up to twice its packets, and learns of its refusal only after 2 to 5 s.
+On links it also lowered the goodput at twice the load from about 80% to 35%, because the retries fill a long queue before the cutoff acts.
+
 The simulator now has a service time and a finite socket. Without priorities, no call that arrives in the third second of twice the load succeeds within 2 s. The following steps were tuned there, with 5,000 workstations, in single seeded runs.
 
 | Step | Before | After |

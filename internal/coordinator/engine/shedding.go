@@ -25,7 +25,9 @@ const (
 	// load, so a call waits severeRefusalTime for the replies in flight. Otherwise it retries for mildRefusalTime.
 	severeCutoff      = wire.MaxCallPriority - wire.MaxCallPriority/4
 	severeRefusalTime = 150 * time.Millisecond
-	mildRefusalTime   = 600 * time.Millisecond
+	mildRefusalTime   = 700 * time.Millisecond
+	// refusalBackoff separates the retries of a call that over b members have refused.
+	refusalBackoff = 500 * time.Millisecond
 
 	// In an overload, the last member may take queueSpreadFactor times as long as the first b+1.
 	queueSpreadFactor = 3
@@ -40,9 +42,10 @@ type shedding struct {
 	priority wire.Priority
 	// Of the members with an outcome, busy has those whose latest one is a refusal.
 	answered, busy quorum.Set
+	overloaded     quorum.Set    // those of busy that have reported wire.SustainedFlag
 	pending        quorum.Set    // members with a request that has not failed
 	answerTime     time.Duration // until over b members had answered
-	refusedAt      time.Duration // since when over b members are busy, or 0
+	refusedAt      time.Duration // since when over b members are overloaded, or 0
 }
 
 // getPriority returns the current priority of a caller's reads.
@@ -77,6 +80,11 @@ func (e *execution) startShedding(seed uint64) {
 	if e.engine.prioritySeed.Load() == 0 {
 		e.engine.prioritySeed.CompareAndSwap(0, seed)
 	}
+	e.updatePriority()
+}
+
+func (e *execution) updatePriority() {
+	j := e.job.Load()
 	e.priority = e.engine.getPriority(e.now, j.caller)
 	if !j.isRead() {
 		// A Prepare needs q members, so it gets a margin over the read that precedes it.
@@ -92,6 +100,9 @@ func (e *execution) setPriority(member int, request *wire.Request) {
 	if !request.Kind.IsLookup() || request.IsWriteBack || e.priority == 0 {
 		return
 	}
+	if e.isRetrying && e.busy != 0 {
+		e.updatePriority()
+	}
 	request.Priority = e.priority
 	if request.Kind == wire.KindRead && e.answered == 0 && e.job.Load().isRead() {
 		thresholds := e.view.clusterMap.Thresholds()
@@ -104,8 +115,12 @@ func (e *execution) recordAdmission(member int, err error) {
 	switch {
 	case err == nil:
 		e.busy.Remove(member)
+		e.overloaded.Remove(member)
 	case errors.Is(err, rpc.ErrBusy) && e.priority != 0:
 		e.busy.Add(member)
+		if e.members[member].peer.GetCutoff(e.now)&wire.SustainedFlag != 0 {
+			e.overloaded.Add(member)
+		}
 	default:
 		e.pending.Remove(member)
 		return
@@ -114,7 +129,7 @@ func (e *execution) recordAdmission(member int, err error) {
 		e.answerTime = e.now - e.startedAt
 	}
 	e.answered.Add(member)
-	if e.busy == 0 || e.busy.Len() <= e.view.clusterMap.Faults {
+	if e.overloaded == 0 || e.overloaded.Len() <= e.view.clusterMap.Faults {
 		e.refusedAt = 0
 	} else if e.refusedAt == 0 {
 		e.refusedAt = e.now
@@ -126,13 +141,15 @@ func (e *execution) getRefusalTime() time.Duration {
 	if e.refusedAt == 0 {
 		return 0
 	}
-	switch {
-	case !e.isCutoffReported(severeCutoff):
-		return e.refusedAt + mildRefusalTime
-	case len(e.members)-e.busy.Len() < e.countRequiredMembers():
-		return e.refusedAt
+	retryTime := severeRefusalTime
+	if !e.isCutoffReported(severeCutoff) {
+		retryTime = mildRefusalTime
+	} else if len(e.members)-e.busy.Len() < e.countRequiredMembers() {
+		retryTime = 0
 	}
-	return e.refusedAt + severeRefusalTime
+	// A caller that allows more than the default time would rather wait.
+	extraTime := e.job.Load().lastDeadline - e.startedAt - DefaultTimeout
+	return e.refusedAt + max(retryTime, extraTime/2)
 }
 
 func (e *execution) isRefused(now time.Duration) bool {
@@ -166,8 +183,11 @@ func (e *execution) isRetryPostponed() bool {
 		return false
 	}
 	awaitsSilentMembers := e.pending.Len() == len(e.members) && e.answered.Len() < e.countRequiredMembers()
-	isEarly := e.now-max(e.startedAt, e.retriedAt) < rpc.StallTime
-	return awaitsSilentMembers || (isEarly && e.isCutoffReported(wire.MaxCallPriority))
+	elapsed := e.now - max(e.startedAt, e.retriedAt)
+	if e.busy.Len() > e.view.clusterMap.Faults {
+		return elapsed < refusalBackoff
+	}
+	return awaitsSilentMembers || (elapsed < rpc.StallTime && e.isCutoffReported(wire.MaxCallPriority))
 }
 
 // postponeRepetition returns when to consider a repetition again, or 0 if one is allowed now.
@@ -180,10 +200,12 @@ func (e *execution) postponeRepetition(repetition *rpc.Repetition) time.Duration
 	if e.isCutoffReported(wire.MaxPriority) {
 		repetition.StallsAt = 0
 		allowedAt := e.startedAt + min(max(rpc.StallTime, queueSpreadFactor*e.answerTime), minRequestTimeout)
-		if e.now < allowedAt || (e.refusedAt != 0 && e.isCutoffReported(severeCutoff)) {
+		if e.now < allowedAt || (e.busy.Len() > e.view.clusterMap.Faults && e.isCutoffReported(severeCutoff)) {
 			return max(allowedAt, e.now+replyPollInterval)
 		}
-	} else if e.now < stallsAt && e.priority != 0 && e.answered.Len() <= e.view.clusterMap.Faults {
+		return 0
+	}
+	if e.priority != 0 && e.answered.Len() <= e.view.clusterMap.Faults && e.now < stallsAt {
 		return e.now + replyPollInterval
 	}
 	return 0

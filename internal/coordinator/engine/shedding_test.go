@@ -12,7 +12,7 @@ import (
 func newSheddingFixture(t *testing.T, busyCount int, cutoff wire.Priority) *fixture {
 	f := newFixtureWithMap(t, DefaultLimits, 1)
 	for _, link := range f.links[:busyCount] {
-		link.cutoff = cutoff
+		link.cutoff = cutoff | wire.SustainedFlag
 	}
 	return f
 }
@@ -77,6 +77,25 @@ func TestBriefSheddingFailsNoCall(t *testing.T) {
 		link.cutoff = 0
 	}
 	f.requireValue(read, "old")
+}
+
+func TestCallIsRetriedUntilTheOverloadIsSustainedOrItsLongTimeoutRunsLow(t *testing.T) {
+	for cutoff, timeout := range map[wire.Priority]time.Duration{1: DefaultTimeout, 1 | wire.SustainedFlag: time.Minute} {
+		f := newFixtureWithMap(t, DefaultLimits, 1)
+		setCutoffs := func(cutoff wire.Priority) {
+			for _, link := range f.links {
+				link.cutoff = cutoff
+			}
+		}
+		setCutoffs(cutoff)
+		read := f.startRead(timeout)
+		f.runFor(5 * time.Second)
+		if count, limit := f.requestCounts[wire.KindRead], 11*len(f.links); count > limit {
+			t.Errorf("the call sent %d Reads in 5 s, expected at most %d", count, limit)
+		}
+		setCutoffs(0)
+		f.requireValue(read, "old")
+	}
 }
 
 // Servers of release 0.7.0 would reject a priority.

@@ -49,7 +49,7 @@ func (e *endpoint) lieAboutDatagram(data []byte, source netip.AddrPort) bool {
 		e.sendDatagram(datagram.NewRejection(request.ID), source)
 	case claimBusy:
 		request, _ := datagram.ParsePacket(data)
-		e.sendDatagram(datagram.AppendBusyReply(nil, request.ID, 1), source)
+		e.sendDatagram(datagram.AppendBusyReply(nil, request.ID, 1|wire.SustainedFlag), source)
 		if e.server.sim.drawBool(0.5) {
 			return false
 		}

@@ -9,10 +9,15 @@ const (
 	MaxCallPriority Priority = 96
 	// MaxPriority leaves one bit of a datagram's first byte for its type.
 	MaxPriority Priority = 127
+	// SustainedFlag, in a cutoff, says that the overload has lasted for seconds. Until then, a refused call is retried.
+	SustainedFlag Priority = 0x80
 )
 
 // IsShedAt reports whether a server refuses p at cutoff, which is the lowest Priority that it sheds, or 0 for none.
-func (p Priority) IsShedAt(cutoff Priority) bool { return cutoff != 0 && p >= cutoff }
+func (p Priority) IsShedAt(cutoff Priority) bool {
+	cutoff &^= SustainedFlag
+	return cutoff != 0 && p >= cutoff
+}
 
 // IsRedundant reports whether p is a result of GetRedundant. A server sheds such a request without an answer.
 func (p Priority) IsRedundant() bool { return p > MaxCallPriority }

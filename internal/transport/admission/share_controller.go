@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -10,6 +12,10 @@ const (
 	minStandingTime = 100 * time.Millisecond
 	// A queue counts as draining if its delay falls by more than the elapsed time divided by drainDivisor.
 	drainDivisor = 10
+	// An overload is sustained once calls have been shed beside a queue for sustainedTime. The burst that follows a stall is over sooner.
+	sustainedTime = 2 * time.Second
+	// callShare is the share that admits every call, and no redundant request.
+	callShare = (float64(wire.MaxCallPriority) + 0.5) / float64(wire.MaxPriority)
 	// maxSampleGap is how long a delay stays valid without a further sample.
 	maxSampleGap = 300 * time.Millisecond
 
@@ -30,6 +36,9 @@ const (
 type tuning struct {
 	// Shedding starts above startDelay, and then aims at targetDelay. A sample counts for at most maxDelay.
 	startDelay, targetDelay, maxDelay time.Duration
+	// Until the delay has exceeded callDelay, only redundant requests are shed. Callers that wait for their results cause a bounded
+	// queue, which costs only time. An overload's queue grows without a bound.
+	callDelay time.Duration
 	// The gains convert seconds of delay into the logarithm of the admitted share. Later feedback needs lower ones.
 	proportionalGain, integralGain float64
 	// keepsProvenRate is for a delay that need not be a queue, like that of a longer route or a slower fsync.
@@ -56,6 +65,8 @@ type shareController struct {
 	standingSince    time.Duration // 0 unless delay exceeds startDelay and does not drain
 	isDraining       bool
 	isShedding       bool
+	shedsCalls       bool          // see tuning.callDelay
+	overloadTime     time.Duration // stays at sustainedTime once it is reached
 	integral         float64
 	logShare         float64
 	rates            rateMeter
@@ -73,8 +84,11 @@ func (c *shareController) updateShare(t *tuning, input controlInput) float64 {
 	c.isShedding = c.isShedding || (isStanding && input.hasFleet)
 	c.rates.update(input, c.isShedding || c.delay > t.startDelay)
 	if !c.isShedding {
+		// The time falls slowly, because a controller with late feedback may pause during an overload.
+		c.shedsCalls, c.overloadTime = false, max(min(c.overloadTime, sustainedTime)-input.elapsed/2, 0)
 		return 1
 	}
+	c.updateStage(t, min(input.elapsed, 2*updateInterval), isStanding)
 	excess, seconds := (c.smoothedDelay - t.targetDelay).Seconds(), input.elapsed.Seconds()
 	if !c.isDraining || excess < 0 { // A share at which the queue drains is low enough.
 		c.integral -= t.integralGain * excess * min(seconds, 2*updateInterval.Seconds())
@@ -85,6 +99,9 @@ func (c *shareController) updateShare(t *tuning, input controlInput) float64 {
 	}
 	c.integral = min(max(c.integral, minLogShare), 0)
 	logShare := min(c.integral-t.proportionalGain*excess, 0)
+	if !c.shedsCalls {
+		logShare, c.integral = max(logShare, math.Log(callShare)), max(c.integral, math.Log(callShare))
+	}
 	if t.keepsProvenRate {
 		// Half of the step suffices, because the current rate is a moving average.
 		floor := min(c.logShare+c.rates.getLogHeadroom()/2, 0)
@@ -94,6 +111,20 @@ func (c *shareController) updateShare(t *tuning, input controlInput) float64 {
 	c.isShedding = logShare < 0 || c.standingSince != 0
 	return math.Exp(logShare)
 }
+
+// updateStage goes from shedding redundant requests to shedding calls, and from that to a sustained overload.
+func (c *shareController) updateStage(t *tuning, elapsed time.Duration, isStanding bool) {
+	c.shedsCalls = c.shedsCalls || (isStanding && c.delay > t.callDelay)
+	switch {
+	case c.isSustained(), c.isDraining && c.delay > t.maxDelay: // That is the queue of a stall, or of the first refusals.
+	case c.shedsCalls && c.logShare < math.Log(callShare) && c.smoothedDelay > t.targetDelay/4:
+		c.overloadTime += elapsed
+	default:
+		c.overloadTime = max(c.overloadTime-elapsed/2, 0)
+	}
+}
+
+func (c *shareController) isSustained() bool { return c.overloadTime >= sustainedTime }
 
 // closeInterval takes the mean of the samples.
 func (c *shareController) closeInterval(t *tuning, now time.Duration) {

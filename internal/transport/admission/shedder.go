@@ -36,7 +36,7 @@ const (
 	// clients cannot overload a server for long, because each of them bounds its requests in flight.
 	minFleetSize  = 32
 	fleetInterval = 250 * time.Millisecond
-	// MaxSocketDelay is the wait after which a server that sheds refuses a request of any priority but 0.
+	// MaxSocketDelay is the wait after which a server that sheds calls refuses a request of any priority but 0.
 	MaxSocketDelay = 120 * time.Millisecond
 	// MaxRefusalDelay is the wait after which it drops such a datagram silently. Refusals are then its main cost.
 	MaxRefusalDelay = 250 * time.Millisecond
@@ -49,11 +49,11 @@ const (
 var tunings = [resourceCount]tuning{
 	ResourceProcessor: {
 		startDelay: 30 * time.Millisecond, targetDelay: 8 * time.Millisecond, maxDelay: 250 * time.Millisecond,
-		proportionalGain: 6, integralGain: 24,
+		callDelay: 200 * time.Millisecond, proportionalGain: 6, integralGain: 24,
 	},
 	ResourceLink: {
 		startDelay: 60 * time.Millisecond, targetDelay: 30 * time.Millisecond, maxDelay: 600 * time.Millisecond,
-		proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
+		callDelay: 200 * time.Millisecond, proportionalGain: 4, integralGain: 10, keepsProvenRate: true,
 	},
 	resourceLossyLink: {
 		startDelay: 150 * time.Millisecond, targetDelay: 60 * time.Millisecond, maxDelay: 600 * time.Millisecond,
@@ -87,7 +87,7 @@ type Shedder struct {
 	fleetIntervalEnd   time.Duration
 }
 
-// GetCutoff returns the lowest priority that the server sheds, or 0 if it sheds none.
+// GetCutoff returns the lowest priority that the server sheds, or 0 if it sheds none. It may have wire.SustainedFlag.
 func (s *Shedder) GetCutoff() wire.Priority { return wire.Priority(s.cutoff.Load()) }
 
 // GetWriteCutoff is a further cutoff for the requests that start a write.
@@ -172,8 +172,8 @@ func (s *Shedder) Update(now time.Duration, totals Totals) {
 	if link := &s.controllers[ResourceLink]; link.isShedding {
 		s.linkDelay.Store(int64(link.delay))
 	}
-	s.cutoff.Store(computeCutoff(slices.Min(shares[:ResourceDiskWrites]), wire.MaxPriority))
-	s.writeCutoff.Store(computeCutoff(shares[ResourceDiskWrites], wire.MaxCallPriority))
+	s.cutoff.Store(computeCutoff(slices.Min(shares[:ResourceDiskWrites]), wire.MaxPriority) | getFlag(s.controllers[:ResourceDiskWrites]))
+	s.writeCutoff.Store(computeCutoff(shares[ResourceDiskWrites], wire.MaxCallPriority) | getFlag(s.controllers[ResourceDiskWrites:]))
 }
 
 // countSendersLocked returns a lower bound of the number of recent clients.
@@ -189,6 +189,16 @@ func (s *Shedder) countSendersLocked(now time.Duration) (senderCount int) {
 		s.fleetIntervalEnd = now + fleetInterval
 	}
 	return senderCount
+}
+
+// getFlag returns wire.SustainedFlag if that applies to any of controllers, and otherwise 0.
+func getFlag(controllers []shareController) uint32 {
+	for index := range controllers {
+		if controllers[index].isSustained() {
+			return uint32(wire.SustainedFlag)
+		}
+	}
+	return 0
 }
 
 // computeCutoff always admits priority 1, so that the delays are still measured.

@@ -36,8 +36,10 @@ func (p *pipeline) checkPriority(c call, request *wire.Request) (cutoff wire.Pri
 	}
 	p.Shedder.RecordSender(c.clientNumber)
 	cutoff = p.Shedder.GetCutoff()
-	isShedWrite := request.Kind.StartsWrite() && request.Priority.IsShedAt(p.Shedder.GetWriteCutoff())
-	return cutoff, isShedWrite || (!c.principal.UsesDatagrams && request.Priority.IsShedAt(cutoff))
+	if writeCutoff := p.Shedder.GetWriteCutoff(); request.Kind.StartsWrite() && request.Priority.IsShedAt(writeCutoff) {
+		return cutoff | writeCutoff&wire.SustainedFlag, true
+	}
+	return cutoff, !c.principal.UsesDatagrams && request.Priority.IsShedAt(cutoff)
 }
 
 // FinishDiskRead follows a lookup that has waited for the disk for delay, and sends its reply.
@@ -57,8 +59,8 @@ func (b *datagramBatch) BeginBatch(socketDelay time.Duration, datagramCount int)
 // shedDatagram reports whether it has refused packet, which costs no cryptography.
 func (b *datagramBatch) shedDatagram(packet *datagram.Packet, path udp.Path) bool {
 	cutoff := b.server.Shedder.GetCutoff()
-	if cutoff != 0 && packet.Priority != 0 && b.socketDelay > admission.MaxSocketDelay {
-		cutoff = min(cutoff, packet.Priority)
+	if b.socketDelay > admission.MaxSocketDelay && packet.Priority != 0 && wire.MaxCallPriority.IsShedAt(cutoff) {
+		cutoff = min(cutoff&^wire.SustainedFlag, packet.Priority) | cutoff&wire.SustainedFlag
 	}
 	if !packet.Priority.IsShedAt(cutoff) {
 		return false

@@ -18,11 +18,11 @@ import (
 
 // overloadShedder gives shedder a cutoff among the calls' priorities, which lasts until its next update at endsAt.
 func overloadShedder(t *testing.T, shedder *admission.Shedder, endsAt time.Duration) wire.Priority {
-	for now := endsAt - time.Second; now < endsAt; now += 50 * time.Millisecond {
+	for now := endsAt - 200*time.Millisecond; now < endsAt; now += 50 * time.Millisecond {
 		for client := range uint32(100) {
 			shedder.RecordSender(client)
 		}
-		shedder.RecordDelay(admission.ResourceProcessor, 50*time.Millisecond, 1)
+		shedder.RecordDelay(admission.ResourceProcessor, 210*time.Millisecond, 1)
 		shedder.Update(now, admission.Totals{})
 	}
 	cutoff := shedder.GetCutoff()
