@@ -53,6 +53,7 @@ The simulator now has a service time and a finite socket. Without priorities, no
 - Seeding a client's base round trip from its saved average shortened its windows for follow-ups, and raised a hot record's read p99 by half. Only the first report uses the seed.
 - One schedule of `TestTransportShrinksItsWindowBehindAFullLink` showed an older fault of the datagram window: its limit ends as soon as a first request has met the client's own queue, and nine writes followed at once, for a backlog of 0.88 s.
   A hysteresis of half the delay fixed that, but failed writes behind a varying queue in 3 of 16 seeds. It is not built.
+- The handshake limit of the prototype seemed needless once clients no longer dialed. But a stall of 2 s silences every server, so every waiting client checks for a firewall, and in the simulator their handshakes kept the sockets full for good.
 - Waiting 500 ms for a call without any reply gained nothing, because some member always answered earlier.
 - A delay need not be a queue. A floor at the rate that the server has recently served in time keeps a longer route from shedding calls. The price is that a link which becomes slower is not controlled for minutes.
   A baseline that follows the delay would let a real queue creep up instead.
@@ -72,6 +73,7 @@ The retry budget stays, because it bounds one busy client in an outage. The data
 
 ## What remains
 
-- A server does not limit handshakes while it sheds, because it cannot tell an agent's from a workstation's before the handshake. A fleet without cookies can still overload it (KB35).
+- A server cannot tell an agent's handshake from a workstation's, so it exempts the addresses that it has seen. A restarted server knows none.
+- A fleet without cookies still fails calls until its handshakes are done (KB35). A longer backoff for its dials in an outage would only delay its recovery.
 - Stores on connections do not feed the signal for disk writes.
 - Only edits and repeated calls report a link's delay, so a fleet that only reads rarely is controlled only by loss.

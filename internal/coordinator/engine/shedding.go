@@ -21,9 +21,9 @@ const (
 	// A caller keeps its priority for priorityPeriod, so that the read and the write of an edit are shed together.
 	priorityPeriod = 2 * time.Second
 
-	// Members whose cutoff is at most severeCutoff shed a quarter of the calls or more. A retry would then only add
+	// Members whose cutoff is at most severeCutoff shed a tenth of the calls or more. A retry would then only add
 	// load, so a call waits severeRefusalTime for the replies in flight. Otherwise it retries for mildRefusalTime.
-	severeCutoff      = wire.MaxCallPriority - wire.MaxCallPriority/4
+	severeCutoff      = wire.MaxCallPriority - wire.MaxCallPriority/10
 	severeRefusalTime = 150 * time.Millisecond
 	mildRefusalTime   = 700 * time.Millisecond
 	// refusalBackoff separates the retries of a call that over b members have refused.

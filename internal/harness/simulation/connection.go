@@ -98,8 +98,9 @@ func (c *connection) accept(dialedAt time.Duration) {
 		c.isDialed = true
 		c.abortUnless(&c.isEstablished)
 		c.sendToServer(clientHelloBytes, func() {
-			e.chargeProcessor(e.costs.perHandshake)
-			if e.drawLie() != stallHandshakes {
+			if !e.admitHandshake() {
+				w.sim.schedule(e.busyUntil-w.sim.now, c.Close)
+			} else if e.drawLie() != stallHandshakes {
 				c.sendToClient(serverFlightBytes, func() { c.establish(roundTrip) })
 			}
 		})

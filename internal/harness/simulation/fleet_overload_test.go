@@ -24,13 +24,13 @@ func (s *fleetScript) limitProcessors() {
 	}
 }
 
-// surgeFigures describes the time before a surge, the surge without its first 3 s, and the third second after it.
+// surgeFigures describes the time before a surge, the surge without its first 4 s, and the third second after it.
 type surgeFigures struct{ before, during, after fleetFigures }
 
 func (s *fleetScript) runSurge(capacityMultiple float64) surgeFigures {
 	before := s.runPhase(fleetBaseRate, 3*time.Second)
-	s.runPhase(capacityMultiple*fleetCapacity, 3*time.Second)
-	during := s.runPhase(capacityMultiple*fleetCapacity, 3*time.Second)
+	s.runPhase(capacityMultiple*fleetCapacity, 4*time.Second)
+	during := s.runPhase(capacityMultiple*fleetCapacity, 2*time.Second)
 	s.runPhase(fleetBaseRate, 2*time.Second)
 	after := s.runPhase(fleetBaseRate, time.Second)
 	s.finishCalls()

@@ -41,6 +41,15 @@ func (e *endpoint) chargeProcessor(cost time.Duration) {
 	e.busyUntil = max(e.busyUntil, e.server.sim.now) + cost
 }
 
+// admitHandshake charges for a handshake, unless the server sheds it, or it would wait for over 500 ms as after a pause.
+func (e *endpoint) admitHandshake() bool {
+	if e.busyUntil-e.server.sim.now > 500*time.Millisecond || (e.datagrams != nil && !e.datagrams.Shedder.AdmitHandshake(e.clock.Now())) {
+		return false
+	}
+	e.chargeProcessor(e.costs.perHandshake)
+	return true
+}
+
 // receiveDatagram handles data at once, unless the server has a service time.
 func (e *endpoint) receiveDatagram(data []byte, source netip.AddrPort) {
 	s := e.server.sim

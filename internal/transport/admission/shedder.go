@@ -40,6 +40,8 @@ const (
 	MaxSocketDelay = 120 * time.Millisecond
 	// MaxRefusalDelay is the wait after which it drops such a datagram silently. Refusals are then its main cost.
 	MaxRefusalDelay = 250 * time.Millisecond
+	// While a fleet's requests wait in the sockets for the processor's callDelay, handshakes are handshakeInterval apart.
+	handshakeInterval = 200 * time.Millisecond
 	// linkReportCount is the number of clients whose median report counts as the link's delay.
 	linkReportCount = 5
 	// minLossSampleCount requests give one sample of the share of repetitions.
@@ -78,13 +80,14 @@ type Shedder struct {
 	nextLinkReportAt    atomic.Int64
 	senderBits          [4]atomic.Uint64 // a Bloom filter with one hash
 
-	mutex              sync.Mutex
-	updatedAt          time.Duration
-	totals             Totals // at the last sample of resourceLossyLink
-	controllers        [resourceCount]shareController
-	linkReports        [linkReportCount]report // the latest first, of different clients
-	previousSenderBits [4]uint64
-	fleetIntervalEnd   time.Duration
+	mutex                                   sync.Mutex
+	updatedAt                               time.Duration
+	totals                                  Totals // at the last sample of resourceLossyLink
+	controllers                             [resourceCount]shareController
+	linkReports                             [linkReportCount]report // the latest first, of different clients
+	previousSenderBits                      [4]uint64
+	handshakesLimitedUntil, nextHandshakeAt time.Duration
+	fleetIntervalEnd                        time.Duration
 }
 
 // GetCutoff returns the lowest priority that the server sheds, or 0 if it sheds none. It may have wire.SustainedFlag.
@@ -136,6 +139,18 @@ func (s *Shedder) RecordReport(now time.Duration, client uint32, queueingDelay t
 	s.controllers[ResourceLink].addDelay(max(delays[linkReportCount/2]-s.controllers[ResourceProcessor].smoothedDelay, 0), 1)
 }
 
+// AdmitHandshake reports whether the server should compute a handshake. Clients that get no answer
+// check for a firewall, and without a limit those handshakes would keep the answers from coming.
+func (s *Shedder) AdmitHandshake(now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now < s.handshakesLimitedUntil && now < s.nextHandshakeAt {
+		return false
+	}
+	s.nextHandshakeAt = now + handshakeInterval
+	return true
+}
+
 // Totals count what a server has executed since its start.
 type Totals struct {
 	RequestCount              uint64 // includes the next two
@@ -167,6 +182,9 @@ func (s *Shedder) Update(now time.Duration, totals Totals) {
 			input.executedCount = totals.StoreCount
 		}
 		shares[resource] = s.controllers[resource].updateShare(&tunings[resource], input)
+	}
+	if input.hasFleet && s.controllers[ResourceProcessor].delay > tunings[ResourceProcessor].callDelay {
+		s.handshakesLimitedUntil = now + time.Second
 	}
 	s.linkDelay.Store(0)
 	if link := &s.controllers[ResourceLink]; link.isShedding {

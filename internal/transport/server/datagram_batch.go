@@ -36,8 +36,9 @@ type datagramBatch struct {
 	load        loadMeter
 	socketDelay time.Duration // see BeginBatch
 
-	plaintext [datagram.MaxBytes]byte
-	requests  []parsedRequest // of the current message
+	refusedIDs [1 << 10]uint32 // see isRefusalQueued
+	plaintext  [datagram.MaxBytes]byte
+	requests   []parsedRequest // of the current message
 
 	responders                  []*datagramResponder // whose replies EndBatch sends
 	datagramCount, requestCount uint64
@@ -153,6 +154,10 @@ func (b *datagramBatch) parseFrame(body []byte) error {
 // handleMessage executes no request of a message that has a malformed frame.
 func (b *datagramBatch) handleMessage(r *datagramResponder, payload []byte, age time.Duration, isRepeated bool) error {
 	if len(payload) > wire.HeaderBytes && payload[wire.HeaderBytes] == control.KindProbe {
+		if r.priority != 0 && b.server.Shedder.GetLinkDelay() > 0 { // The answers would keep the link's queue full.
+			r.WriteRaw(control.AppendBusyFrame(nil, 0, b.server.Shedder.GetCutoff()))
+			return nil
+		}
 		r.WriteRaw(control.NewProbeFrame(len(payload) + len(r.session.cookie))) // as large as the request
 		return nil
 	}

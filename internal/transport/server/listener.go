@@ -73,6 +73,7 @@ type Listener struct {
 	datagrams      *DatagramServer  // likewise
 	handshakes     *handshakeLimiter
 	acceptedCount  uint32       // owned by Serve
+	operatorHosts  sync.Map     // the hosts from which agents and administrators have connected
 	nextInputAgeAt atomic.Int64 // see measureInputAge
 
 	mutex       sync.Mutex
@@ -170,6 +171,11 @@ func (l *Listener) newConnection() *acceptedConnection {
 }
 
 func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
+	if !l.admitHandshake(conn) {
+		l.Counters.FailedHandshakeCount.Add(1)
+		_ = conn.Close()
+		return
+	}
 	a := l.newConnection()
 	a.SetConn(conn)
 	slot, err := l.handshakes.acquireSlot(ctx, &a.Conn)
@@ -187,6 +193,8 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 		}
 		if a.Session.Identity.Role == pki.RoleClient { // See reserveReply for the other roles.
 			a.InputBudget = &l.inputBudget
+		} else {
+			l.operatorHosts.Store(getRemoteHost(conn), struct{}{})
 		}
 		l.addConnection(a)
 		a.Start()

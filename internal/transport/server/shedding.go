@@ -1,13 +1,17 @@
 package server
 
 import (
+	"net"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/admission"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/udp"
+	"pickett.example/maskstore/internal/util/clock"
 )
 
 // This file applies the decisions of admission.Shedder to datagrams and connections.
@@ -66,10 +70,32 @@ func (b *datagramBatch) shedDatagram(packet *datagram.Packet, path udp.Path) boo
 		return false
 	}
 	b.server.Counters.ShedCount.Add(1)
-	if !packet.Priority.IsRedundant() && b.socketDelay <= admission.MaxRefusalDelay {
+	if !packet.Priority.IsRedundant() && b.socketDelay <= admission.MaxRefusalDelay && !b.isRefusalQueued(packet.ID) {
 		b.output.Add(datagram.AppendBusyReply(b.plaintext[:0], packet.ID, cutoff), path)
 	}
 	return true
+}
+
+// isRefusalQueued reports whether the message has just been refused, and that refusal probably still waits for the link.
+func (b *datagramBatch) isRefusalQueued(id datagram.MessageID) bool {
+	if b.server.Shedder.GetLinkDelay() < admission.MaxRefusalDelay {
+		return false
+	}
+	hash := xxh3.HashSeed(id[:], b.server.seed)
+	slot, fingerprint := &b.refusedIDs[hash%uint64(len(b.refusedIDs))], uint32(hash>>32)
+	isRefused := *slot == fingerprint
+	*slot = fingerprint
+	return isRefused
+}
+
+func (l *Listener) admitHandshake(conn net.Conn) bool {
+	_, isOperator := l.operatorHosts.Load(getRemoteHost(conn))
+	return isOperator || l.Shedder.AdmitHandshake(clock.Now())
+}
+
+func getRemoteHost(conn net.Conn) string {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	return host
 }
 
 // measureInputAge follows a read. The age is that of the newest input, so a busy client's own queue does not count.

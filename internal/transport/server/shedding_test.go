@@ -68,7 +68,17 @@ func TestOverloadedServerShedsDatagramsBeforeDecryption(t *testing.T) {
 
 func TestOverloadedServerShedsOnlyClientsOnConnections(t *testing.T) {
 	server := startServer(t)
+	dial := func(role pki.Role) (*tls.Conn, error) {
+		credentials := must(authority.NewCredentials(pki.Identity{ID: "host-1", Role: role}))
+		return tls.Dial("tcp", server.address, tlsconn.ConfigureTLS(credentials.NewClientTLSConfig(serverID, pki.RoleServer, nil)))
+	}
+	agent := must(dial(pki.RoleRepair)) // It exempts this host's later handshakes from the limit.
+	defer agent.NetConn().Close()
+	requireReply(t, agent)
 	cutoff := overloadShedder(t, &server.Shedder, clock.Now()+time.Hour)
+	if now := clock.Now() + time.Minute; !server.Shedder.AdmitHandshake(now) || server.Shedder.AdmitHandshake(now) {
+		t.Error("the overloaded server did not admit exactly one of two simultaneous handshakes")
+	}
 	reply := wire.AppendReply(nil, &wire.Reply{Kind: wire.KindRead, ID: 7})
 	for _, test := range []struct {
 		role     pki.Role
@@ -81,8 +91,7 @@ func TestOverloadedServerShedsOnlyClientsOnConnections(t *testing.T) {
 		{pki.RoleRepair, cutoff, reply},
 		{pki.RoleAdmin, cutoff, reply},
 	} {
-		credentials := must(authority.NewCredentials(pki.Identity{ID: "host-1", Role: test.role}))
-		conn := must(tls.Dial("tcp", server.address, tlsconn.ConfigureTLS(credentials.NewClientTLSConfig(serverID, pki.RoleServer, nil))))
+		conn := must(dial(test.role))
 		must(conn.Write(wire.AppendRequest(nil, &wire.Request{Kind: wire.KindRead, ID: 7, Priority: test.priority})))
 		actual := make([]byte, len(test.expected))
 		if _, err := io.ReadFull(conn, actual); err != nil || !bytes.Equal(actual, test.expected) {
