@@ -9,7 +9,7 @@ const (
 	MaxCallPriority Priority = 96
 	// MaxPriority leaves one bit of a datagram's first byte for its type.
 	MaxPriority Priority = 127
-	// SustainedFlag, in a cutoff, says that the overload has lasted for seconds. Until then, a refused call is retried.
+	// SustainedFlag in a cutoff says that the overload has lasted for seconds. Until then, a refused call is retried.
 	SustainedFlag Priority = 0x80
 )
 
