@@ -35,7 +35,7 @@ The verdict is stored in the write that changes the entries. Complete is a cover
 It checks the record and both kinds of search after every write. The rule as first built failed 42 of 200 seeds. Most of those were errors of the model. These were not:
 
 - **A server may ignore a patient in `patient=`** who has left the `Group`. Import took the empty export for that patient's history, and removed the entries. The export must now have a resource of the patient.
-- **An export with `_until` selects the members of its `transactionTime`,** not those of its `_until`. One that fills a gap needs a later export without `_until`.
+- **An export with `_until` selects the members of its `transactionTime`,** not those of its `_until`. One that is the first or fills a gap needs a later export without `_until`.
 - **An undo learns only from the merge whether a binding stays.** Such lists are unknown during the undo, and a last pass stores their verdict.
 - **A patient can be bound to a chart that another patient blocks.** Its verdict must count there.
 

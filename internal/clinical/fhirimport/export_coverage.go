@@ -124,7 +124,7 @@ func (r *importRun) hasWholeType(resourceType string, earlier listcoverage.Perio
 func (e *exportCoverage) addPeriod(resourceType string, period listcoverage.Period, earlier listcoverage.Periods, imported coverage) {
 	known := earlier.GetFirst(resourceType)
 	lastEnd := max(earlier.GetLast(resourceType).Until, imported.findLastEnd(resourceType))
-	if period.ExactUntil == 0 && lastEnd > known.Until {
+	if period.ExactUntil == 0 && (lastEnd > known.Until || known.Until == 0) {
 		period.RequiredUntil = e.Time
 	}
 	e.periods[resourceType] = []listcoverage.Period{period}

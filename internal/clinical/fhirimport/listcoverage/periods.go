@@ -35,7 +35,7 @@ type Period struct {
 	Until int64
 	// ExactUntil is the highest Until of an export without _until. One with it lacks the resources that changed later.
 	ExactUntil int64
-	// RequiredUntil is the time of an export with _until that has filled a gap. ExactUntil must reach it.
+	// RequiredUntil is the time of an export with _until that is the first or has filled a gap. ExactUntil must reach it.
 	RequiredUntil int64
 	// LacksMemberHistory means that an export since the last one from the beginning may have lacked the earlier
 	// resources of a new member. That member may then be unknown to import, and appear to join later.
