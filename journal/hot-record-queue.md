@@ -120,6 +120,14 @@ The model is normal 3 s after a stall of 1 s or 10 s. Real processes were not, i
 The last change ends a feedback loop: hundreds of waiters announced their patches for each value, too late for its batch.
 Other causes remain. The clients made 2,500 handshakes, servers shed requests, and a turn's lease of 250 ms was shorter than the rounds.
 
+These ran once each while other programs loaded the same cores, so their times are upper bounds. Every history was linearizable.
+
+| Real, with forgers | Result |
+|---|---|
+| `hottest-record-stall` at 200 `PutIf` calls a second, 1 s | Normal after 1 s |
+| The same, 10 s | **Not normal** in the remaining 10 s, although no call failed later than 3 s after the stall |
+| `BenchmarkHottestRecordPatches` at 250 a second; 3 s after a stall of 1 s | p99 415 ms; 688 ms |
+
 ## Final figures of the model
 
 | Load | Result |
