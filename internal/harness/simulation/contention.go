@@ -18,8 +18,6 @@ func (r *run) hasContention() bool { return r.seed%11 < 3 }
 func (r *run) scheduleContention() {
 	r.counts[CountContendedSeeds]++
 	r.hasConditionalWrites = true
-	// With a chunk for every second request, the bursts that have piled up meanwhile can wait for seconds.
-	r.queues.mayBeFull = r.queues.mayBeFull || r.hasSmallTables()
 	r.scheduleFault(r.drawUniformDuration(r.duration/2), func() {
 		duration := r.drawDuration(500*time.Millisecond, 4*time.Second)
 		r.queues.bypassedUntil = r.now + duration

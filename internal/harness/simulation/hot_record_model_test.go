@@ -86,7 +86,6 @@ func runHotWorkload(t testing.TB, seed uint64, workload hotWorkload) hotResult {
 	layout.serverCount = layout.groupSize
 	m := &hotRecordModel{loadScript: newLoadScript(t, seed, layout, 1), workload: workload}
 	m.workload.valueBytes = cmp.Or(workload.valueBytes, hotValueBytes)
-	m.queues.mayBeFull = workload.allowsFailures
 	m.network.meanJitter = 100 * time.Microsecond
 	m.startServerMaintenance()
 	m.startAgent(agent.Options{})

@@ -213,7 +213,7 @@ func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, er
 		c.host.sim.counts[CountFullTables]++
 		return result, fmt.Errorf("%w: %w", err, errExplained)
 	}
-	if errors.Is(err, proposer.ErrQueueFull) && c.host.sim.queues.mayBeFull {
+	if errors.Is(err, proposer.ErrQueueFull) && len(c.record.ticketIDs) > minFullQueueCount {
 		return result, fmt.Errorf("%w: %w", err, errExplained)
 	}
 	result.ETag = c.record.completeETag(result.ETag)

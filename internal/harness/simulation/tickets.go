@@ -18,8 +18,17 @@ import (
 // CountReplacedRequests counts the requests with an ID that another call's unconditional write has replaced.
 const CountReplacedRequests = "ballots: requests recorded as replaced"
 
+// minFullQueueCount writers always get a ticket, so a refusal in a run with no more than that is a violation.
+const minFullQueueCount = 32
+
 // SendTicket implements proposer.Environment.
 func (c *proposerCall) SendTicket(request *wire.Request) proposer.TicketAnswers {
+	if request.Ticket != nil && request.Ticket.Action != wire.TicketRelease {
+		if c.record.ticketIDs == nil {
+			c.record.ticketIDs = map[uint64]bool{}
+		}
+		c.record.ticketIDs[request.TicketID] = true
+	}
 	sendCount := noCrash
 	if c.beforeBroadcast != nil && !c.hasCrashed && request.Ticket != nil {
 		sendCount = c.beforeBroadcast(request)
