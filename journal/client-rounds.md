@@ -49,7 +49,7 @@ Beside two members with `drop-reads` or `delay-gradually`, the read p99 on four 
 
 - **A lone client idled.** With 512 calls on 32 cores, its CPU time halved, but its throughput fell from 36, 53 and 45 thousand to 22, 41 and 40.
   From 192 calls, a round therefore ends after a quarter of the queueing delay, so that batches overlap. On four busy cores that cost about 8% of CPU time in one run. Its gain on idle cores is not measured.
-- **A round waited for a disk.** 64 callers got 5,100 of 12,000 possible reads a second from disks of 5 ms. A round now awaits only lookups without a value.
+- **A round waited for a disk.** 64 callers got 5,100 of 12,000 possible reads a second from disks of 5 ms. A round now awaits only lookups without a value, and one run on four cores got 9,000.
 - **Reads that started again amplified a congestion.** At first they did so after six hedge delays, and a closed loop fell to half of the servers' capacity. A read now hedges once if over b members are late, and then waits for 1 s.
 - **A member that drops only Reads has normal round trips,** and let every round time out. After three of eight rounds it is not awaited for 2 s.
 - **The simulator hardly reached the path:** 323 reads in the seeds of its test. One seed in six now forces rounds on every client.
