@@ -70,6 +70,7 @@ func testReleasedRecordsTokensAndHistoryOpenWhole(t *testing.T, r release) {
 	requireNoError(t, err)
 	f.requireOutput("Records written: 0.", "fleet", "publish")
 
+	f.runCommand("import", "convert")
 	// The first publication after the upgrade moves the three hosts' updates to reserved records.
 	f.finishUpgrade()
 	f.requireOutput("Records written: 3.", "fleet", "publish")
