@@ -58,7 +58,8 @@ The simulator now has a service time and a finite socket. Without priorities, no
 - A delay need not be a queue. A floor at the rate that the server has recently served in time keeps a longer route from shedding calls. The price is that a link which becomes slower is not controlled for minutes.
   A baseline that follows the delay would let a real queue creep up instead.
 
-**Silent sites or a firewall.** Only a dial tells them apart, so a client cannot both spare silent sites and find a partial firewall at once. It now dials at once only if no server answers.
+**Silent sites or a firewall.** Only a dial tells them apart, so a client cannot both spare silent sites and find a partial firewall at once. It now dials at once only if at most b servers answer, the server's small datagrams arrive, or the process is new.
+The first version lacked those exceptions, and broke the fallback for UDP that is blocked between sites or above a size. With a third of 60 sites silent, 0.16% of the groups have at most b running members, which would cost a few dials in 1,000 calls.
 In an outage of over 30 s, each workstation with stalled calls dials a few servers at doubling intervals, which exceeds one dial in 1,000 calls at first.
 Servers could instead pass on that other clients have failed to dial a member. That is not built.
 

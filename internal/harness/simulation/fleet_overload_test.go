@@ -151,6 +151,7 @@ func TestFleetSparesTheServersBesideSilentSites(t *testing.T) {
 	layout := fleetTopology
 	layout.serverCount = 30
 	s := newFleetScript(t, layout)
+	s.runFor(5 * time.Second) // A client that has just started dials every silent server.
 	before := s.runPhase(fleetBaseRate, 5*time.Second)
 	silent := s.servers[:layout.serverCount/3]
 	s.disconnectServers(dropMessage, silent...)

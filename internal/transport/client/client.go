@@ -91,7 +91,8 @@ func New(environment Environment, options Options) *Client {
 	}
 	return &Client{
 		Options: options, environment: environment, dialer: newDialer(options),
-		routesByKey: map[cluster.Server]*route{}, messages: map[datagram.MessageID]*message{},
+		firewallState: firewallState{createdAt: environment.Now()},
+		routesByKey:   map[cluster.Server]*route{}, messages: map[datagram.MessageID]*message{},
 		checks:      rpc.NewBudget(options.Thresholds.GroupSize, checkInterval),
 		largeLosses: rpc.NewBudget(options.Thresholds.Faults, largeLossInterval),
 	}

@@ -10,7 +10,7 @@ import "time"
 const (
 	// firewallMemory is how long all checks may dial after the handshake of one has succeeded.
 	firewallMemory = time.Minute
-	// Silence that outlasts longCallTime, which is the default deadline, belongs to more than one ordinary call.
+	// longCallTime is the default deadline.
 	longCallTime = 10 * time.Second
 	// While over b servers answer, a client dials the silent ones in rounds of dialRoundTime. The first
 	// needs minSilence, and the pause between two rounds doubles from that to maxRoundInterval.
@@ -21,8 +21,8 @@ const (
 
 // firewallState is the part of a Client that this file uses.
 type firewallState struct {
-	firewallSuspectedUntil        time.Duration
-	roundStartedAt, roundInterval time.Duration
+	createdAt, firewallSuspectedUntil time.Duration
+	roundStartedAt, roundInterval     time.Duration
 }
 
 // recordDatagramLocked follows any sign that the server's datagrams reach the client.
@@ -39,15 +39,17 @@ func (r *route) isFirewallLikelyLocked(now time.Duration) bool {
 			answeringCount++
 		}
 	}
-	switch silence := now - r.unreachableSince; {
-	case answeringCount == 0, now < c.firewallSuspectedUntil:
+	switch {
+	case answeringCount <= c.Thresholds.Faults, now < c.firewallSuspectedUntil: // The client's own site may still answer.
+		return true
+	case r.lastDatagramAt >= r.checkedCallStart: // The server runs, so the path drops datagrams of the probe's size.
+		return true
+	case r.checkedCallStart-c.createdAt < longCallTime: // The process may end with this call.
 		return true
 	case r.checkedAt-r.checkedCallStart > longCallTime: // Few callers wait this long.
 		return true
-	case answeringCount <= c.Thresholds.Faults: // They may all be liars.
-		return silence >= longCallTime
 	default:
-		return silence >= minSilence && c.claimDialRoundLocked(now)
+		return now-r.unreachableSince >= minSilence && c.claimDialRoundLocked(now)
 	}
 }
 
