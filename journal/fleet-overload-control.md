@@ -54,6 +54,7 @@ The simulator now has a service time and a finite socket. Without priorities, no
 - One schedule of `TestTransportShrinksItsWindowBehindAFullLink` showed an older fault of the datagram window: its limit ends as soon as a first request has met the client's own queue, and nine writes followed at once, for a backlog of 0.88 s.
   A hysteresis of half the delay fixed that, but failed writes behind a varying queue in 3 of 16 seeds. It is not built.
 - The handshake limit of the prototype seemed needless once clients no longer dialed. But a stall of 2 s silences every server, so every waiting client checks for a firewall, and in the simulator their handshakes kept the sockets full for good.
+- Postponing retries while members are silent also postponed those of a large reply that lacked fragments, and a write behind a short queue took 7 s instead of 3.
 - Waiting 500 ms for a call without any reply gained nothing, because some member always answered earlier.
 - A delay need not be a queue. A floor at the rate that the server has recently served in time keeps a longer route from shedding calls. The price is that a link which becomes slower is not controlled for minutes.
   A baseline that follows the delay would let a real queue creep up instead.
@@ -71,6 +72,18 @@ The retry budget stays, because it bounds one busy client in an outage. The data
 ## Measurements
 
 `TestFleetKeepsItsGoodputInASurge` and the tests beside it repeat the simulated surges. The scenarios `fleet-overload`, `fleet-overload-links` and `fleet-silent-sites` do so with real processes.
+
+These are single runs of `fleet-overload` on four cores of a machine with a load average of 65 to 110. The servers had 45% of one core, for a peak of about 800 calls/s. Both histories were linearizable.
+
+| Run | 90% of the peak | Twice: successes/s; read p99 | Five times | 3 s afterwards |
+|---|---|---|---|---|
+| 2,000 workstations, before the rule for sustained overload | All succeed | 1,016; 282 ms | 1,271; 285 ms | Normal, also after a power loss |
+| 25,000 workstations, with that rule | All succeed | 628; 1,344 ms | 87; 17 s | Normal after twice the peak, and **not after five times** |
+
+In the second run the load processes saturated their three cores, and dispatched calls up to 18 s late. It therefore shows neither that the design holds at that size nor that it fails. The first had no such lag.
+The retries of a surge's first seconds may have caused the saturation. The run must be repeated with more cores for the load.
+
+In the simulator, after the first 4 s of a surge, 132% of the capacity succeeds at twice the load and 110% at five times, because the redundant requests are shed. The read p99 is 105 and 121 ms, and refusals take 250 ms.
 
 ## What remains
 

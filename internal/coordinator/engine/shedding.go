@@ -182,12 +182,24 @@ func (e *execution) isRetryPostponed() bool {
 	if e.priority == 0 {
 		return false
 	}
-	awaitsSilentMembers := e.pending.Len() == len(e.members) && e.answered.Len() < e.countRequiredMembers()
 	elapsed := e.now - max(e.startedAt, e.retriedAt)
 	if e.busy.Len() > e.view.clusterMap.Faults {
 		return elapsed < refusalBackoff
 	}
-	return awaitsSilentMembers || (elapsed < rpc.StallTime && e.isCutoffReported(wire.MaxCallPriority))
+	return e.awaitsSilentMembers() || (elapsed < rpc.StallTime && e.isCutoffReported(wire.MaxCallPriority))
+}
+
+// awaitsSilentMembers does not count a member whose large reply lacks fragments, because a retry may ask it for less.
+func (e *execution) awaitsSilentMembers() bool {
+	if e.pending.Len() < len(e.members) || e.answered.Len() >= e.countRequiredMembers() {
+		return false
+	}
+	for member := range (e.pending &^ e.answered).All {
+		if e.members[member].peer.HasSentFragmentSince(e.startedAt) {
+			return false
+		}
+	}
+	return true
 }
 
 // postponeRepetition returns when to consider a repetition again, or 0 if one is allowed now.

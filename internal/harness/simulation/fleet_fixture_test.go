@@ -56,6 +56,7 @@ func newFleetScript(t *testing.T, layout topology) *fleetScript {
 		w.loadCookies(1000 * time.Hour)
 		s.workstations = append(s.workstations, w)
 	}
+	s.runFor(10 * time.Second) // A client that has just started dials every silent server.
 	return s
 }
 

@@ -54,7 +54,8 @@ func (s *fleetScript) expectRecovery(f surgeFigures) {
 	s.t.Helper()
 	s.expectAtMost("the dials of a call", f.during.dialsPerCall, 0.001)
 	s.expectAtMost("the share of failed calls afterwards", f.after.failedShare, 0)
-	s.expectAtMost("the read p99 afterwards over the healthy one", f.after.readP99/f.before.readP99, 2)
+	// The healthy p99 is 25 to 30 ms. That of one second is nearly its slowest read.
+	s.expectAtMost("the read p99 afterwards", f.after.readP99, 0.1)
 }
 
 func TestFleetKeepsItsGoodputInASurge(t *testing.T) {
@@ -151,7 +152,6 @@ func TestFleetSparesTheServersBesideSilentSites(t *testing.T) {
 	layout := fleetTopology
 	layout.serverCount = 30
 	s := newFleetScript(t, layout)
-	s.runFor(5 * time.Second) // A client that has just started dials every silent server.
 	before := s.runPhase(fleetBaseRate, 5*time.Second)
 	silent := s.servers[:layout.serverCount/3]
 	s.disconnectServers(dropMessage, silent...)
