@@ -198,3 +198,11 @@ func TestFirewallThatFollowsAnOutageIsStillFound(t *testing.T) {
 		s.expectAtMost("the read's duration", s.measureRead(), 1)
 	})
 }
+
+// Every member still answers, because only the datagrams with values are dropped.
+func TestRunningClientLeavesAPathThatDropsLargeDatagrams(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.firewalls = []*firewall{{func(p *packet) bool { return p.byteCount > 1000 }}}
+		s.expectAtMost("the read's duration", s.measureRead(), 6)
+	})
+}

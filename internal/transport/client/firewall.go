@@ -40,14 +40,18 @@ func (r *route) isFirewallLikelyLocked(now time.Duration) bool {
 		}
 	}
 	switch {
-	case answeringCount <= c.Thresholds.Faults, now < c.firewallSuspectedUntil: // The client's own site may still answer.
+	case answeringCount == 0, now < c.firewallSuspectedUntil:
 		return true
-	case r.lastDatagramAt >= r.checkedCallStart: // The server runs, so the path drops datagrams of the probe's size.
+	case r.hasLostProbe && r.lastDatagramAt >= r.checkedCallStart: // The server runs, so the path drops large datagrams.
 		return true
 	case r.checkedCallStart-c.createdAt < longCallTime: // The process may end with this call.
 		return true
 	case r.checkedAt-r.checkedCallStart > longCallTime: // Few callers wait this long.
 		return true
+	case answeringCount <= c.Thresholds.Faults:
+		// The client's own site may be in front of the firewall. But just after an outage, the other servers are starting.
+		followsOutage := c.dialer.seriesStartedAt < r.checkedCallStart && now-c.dialer.checkDialedAt < time.Minute
+		return c.dialer.checkDialedAt == 0 || !followsOutage || now-r.unreachableSince >= longCallTime
 	default:
 		return now-r.unreachableSince >= minSilence && c.claimDialRoundLocked(now)
 	}

@@ -39,6 +39,7 @@ type probeState struct {
 	probeRepetitionAt              time.Duration  // when that probe is sent again
 	extraProbeCount                int            // since the last reply
 	nextCheckAt, nextReplacementAt time.Duration
+	hasLostProbe                   bool          // since the last answered one, although the server runs
 	isProbeSheddable               bool          // the server understands priorities
 	checkedAt                      time.Duration // when the latest check began
 	checkedCallStart               time.Duration // of the operation that began it
@@ -121,6 +122,7 @@ func (r *route) transmitProbeLocked(now, expiresAt time.Duration) *message {
 
 func (r *route) handleProbeReplyLocked(now time.Duration) {
 	c := r.client
+	r.hasLostProbe = false
 	r.probeDueAt, r.checkedConnection = 0, nil
 	if r.wantedDial == dialCheck || (!r.isUsable.Load() && r.wantedDial == dialBackground) {
 		r.dequeueLocked()
@@ -154,9 +156,12 @@ func (r *route) expireProbeLocked(now time.Duration) {
 	case !r.isUsable.Load():
 	case checked == nil:
 		r.unreachableSince = cmp.Or(r.unreachableSince, now)
-		if r.isFirewallLikelyLocked(now) {
+		switch {
+		case r.isFirewallLikelyLocked(now):
 			r.requestDialLocked(now, dialCheck)
-		} else {
+		case r.lastDatagramAt >= r.checkedCallStart: // One lost probe may have waited in a queue, or preceded the server's start.
+			r.hasLostProbe, r.nextCheckAt = true, 0
+		default:
 			r.nextCheckAt = r.checkedAt + longCallTime
 		}
 	case checked == r.current: // Otherwise the server may have stopped in between.
