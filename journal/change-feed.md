@@ -28,3 +28,9 @@ While an archive has further pages, the time stops at the horizon of its last bl
 
 A consumer without a selection of patients reads every changed record of the cluster, which one process cannot do at the national target's 20,000 writes a second.
 A selection has at most 1,000 charts. A hospital with more needs several cursors, each of which downloads all changed IDs (16 bytes each, from two archives). A selection that the archives store would remove both limits.
+
+## A step of the clocks hid changes
+
+An archive read its log from the later of the cursor's position and the cursor's time. If the servers' clocks were set back while few records changed, the next blocks got positions before that time, and the feed skipped them without a gap.
+It did the same after the loss of an archive that had measured a step forward before the others.
+Positions now follow every time that the archive has had, also across a restart, and a valid position counts alone. `TestFeedMissesNoWriteAfterAStepOfTheServersClocks` and `TestFeedMissesNoWriteOfAnArchiveThatIsBehindALostOne` fail on the earlier code.

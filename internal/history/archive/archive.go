@@ -129,6 +129,7 @@ func openArchive(ctx context.Context, network Network, options Options, health *
 	}
 	a.coverage.recordMeasurement(measured, now)
 	a.changesSince = a.coverage.changesSince
+	db.changeLog.resumeAfter(stored)
 	if stored.Since.IsZero() { // A new archive has nothing to hand over.
 		if assigned, isKnown := discoverRanges(ctx, network, options.Name); isKnown {
 			a.coverage.releaseRanges(assigned.Invert(), now)

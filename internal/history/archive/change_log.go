@@ -20,6 +20,7 @@ import (
 //
 // A position is the time of the block in nanoseconds, raised if necessary so that positions ascend. It follows the end
 // of each write in the block. The blocks up to this one have all covered writes from before its horizon.
+// It also follows every time that the archive has had, which a cursor may have although the clocks were then set back.
 
 const (
 	// maxBlockRecordCount is also the number by which a page can exceed its limit.
@@ -51,6 +52,13 @@ func (d database) loadChangeLogState() error {
 	return keys.Close()
 }
 
+// resumeAfter raises the next position above the times of the process that has saved stored.
+func (s *changeLogState) resumeAfter(stored storedCoverage) {
+	for _, saved := range stored.Checkpoints { // A saved checkpoint is about resolutionTime old, and a crash loses flushInterval.
+		s.lastPosition = max(s.lastPosition, saved.Time.Add(resolutionTime+2*flushInterval).UnixNano())
+	}
+}
+
 // addChanges takes the horizon of the last block. The caller holds Archive.logMutex.
 func (d database) addChanges(records []wire.RecordID, horizon, now time.Time) error {
 	slices.SortFunc(records, wire.RecordID.Compare)
@@ -58,6 +66,7 @@ func (d database) addChanges(records []wire.RecordID, horizon, now time.Time) er
 	batch := d.NewBatch()
 	defer batch.Close()
 	remainingCount := len(records)
+	d.changeLog.lastPosition = max(d.changeLog.lastPosition, now.UnixNano())
 	for block := range slices.Chunk(records, maxBlockRecordCount) {
 		var horizonUnixNano int64
 		if remainingCount -= len(block); remainingCount == 0 && !horizon.IsZero() {
@@ -67,7 +76,7 @@ func (d database) addChanges(records []wire.RecordID, horizon, now time.Time) er
 		for _, record := range block {
 			value = append(value, record[:]...)
 		}
-		d.changeLog.lastPosition = max(d.changeLog.lastPosition+1, now.UnixNano())
+		d.changeLog.lastPosition++
 		_ = batch.Set(encodeChangeKey(d.changeLog.lastPosition), value, nil) // Only an indexed batch can fail.
 	}
 	return batch.Commit(pebble.NoSync)
@@ -154,16 +163,16 @@ func (a *Archive) listChangeCoverage(since time.Time) ([]history.RangeCoverage, 
 func (a *Archive) ListChanges(_ context.Context, query history.ChangeQuery) (history.ChangePage, error) {
 	page := history.ChangePage{Time: a.getTime(), Retention: a.options.Retention, RecoveredEpoch: a.network.Map().Recovery.RecoveredEpoch}
 	page.LogPosition.InstanceID = a.changeLogID
-	if query.Since.IsZero() {
-		a.logMutex.Lock()
-		defer a.logMutex.Unlock()
-		page.LogPosition.Position = a.database.changeLog.lastPosition
+	a.logMutex.Lock()
+	page.LogPosition.Position = a.database.changeLog.lastPosition
+	a.logMutex.Unlock()
+	switch {
+	case query.Since.IsZero():
 		return page, nil
-	}
-	// Two archives' clocks can each be off by clockTolerance.
-	page.LogPosition.Position = query.Since.Add(-2 * clockTolerance).UnixNano()
-	if query.LogPosition.InstanceID == a.changeLogID {
-		page.LogPosition.Position = max(page.LogPosition.Position, query.LogPosition.Position)
+	case query.LogPosition.InstanceID == a.changeLogID:
+		page.LogPosition = query.LogPosition
+	default: // Two archives' clocks can each be off by clockTolerance.
+		page.LogPosition.Position = min(page.LogPosition.Position, query.Since.Add(-2*clockTolerance).UnixNano())
 	}
 	var err error
 	page.Ranges, err = a.listChangeCoverage(query.Since.Add(-time.Second))

@@ -170,3 +170,59 @@ func TestFeedReportsARecoveryAndAnExpiredOrFutureCursor(t *testing.T) {
 		}
 	})
 }
+
+// The consumer is idle during the step, so that it never sees a time before its cursor.
+func TestFeedMissesNoWriteAfterAStepOfTheServersClocks(t *testing.T) {
+	for _, step := range []time.Duration{-90 * time.Second, -30 * time.Second, -15 * time.Second, 15 * time.Second} {
+		for _, event := range []string{"nothing", "a restart", "a dropped position"} {
+			runInVirtualTime(t, func(s *steppedArchives) {
+				name := wire.ArchiveName{ID: "repair-1"}
+				s.startArchive(namedNetwork{name: name}, s.TempDir())
+				s.advance(5*time.Second, nil)
+				consumer := s.newConsumer()
+				readPage := func() { s.check(consumer.readPage()) }
+				s.advance(2*time.Minute, readPage)
+				if event == "a restart" {
+					directory := s.stopArchive(name)
+					s.setServerClocks(step)
+					s.startArchive(namedNetwork{name: name}, directory)
+				} else if s.setServerClocks(step); !s.running[name].synchronizeClock(s.Context()) {
+					s.Fatal("the archive has not measured the clocks")
+				}
+				if event == "a dropped position" {
+					consumer.cursor.Positions = nil
+				}
+				var writes []timedWrite
+				s.advance(3*time.Second, s.newDistinctWriter(&writes))
+				s.advance(2*time.Minute, nil)
+				s.advance(5*time.Second, readPage)
+				if len(consumer.returnedAt) != len(writes) {
+					s.Errorf("after a step of %v and %s, the feed has returned %d of %d records, with the gaps %v",
+						step, event, len(consumer.returnedAt), len(writes), consumer.gaps)
+				}
+			})
+		}
+	}
+}
+
+func TestFeedMissesNoWriteOfAnArchiveThatIsBehindALostOne(t *testing.T) {
+	runInVirtualTime(t, func(s *steppedArchives) {
+		names := listArchiveNames(2, 2)
+		for _, name := range names {
+			s.startArchive(namedNetwork{name: name}, s.TempDir())
+		}
+		s.advance(5*time.Second, nil)
+		consumer := s.newConsumer()
+		readPage := func() { s.check(consumer.readPage()) }
+		s.setServerClocks(15 * time.Second)
+		s.running[names[0]].synchronizeClock(s.Context())
+		s.advance(10*time.Second, readPage)
+		s.stopArchive(names[0])
+		var writes []timedWrite
+		write := s.newDistinctWriter(&writes)
+		s.advance(3*time.Second, func() { write(); readPage() })
+		if s.advance(time.Minute, readPage); len(consumer.returnedAt) != len(writes) {
+			s.Errorf("the feed has returned %d of %d records, with the gaps %v", len(consumer.returnedAt), len(writes), consumer.gaps)
+		}
+	})
+}
