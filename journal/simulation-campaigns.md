@@ -172,3 +172,11 @@ The script of `bulk-copy-settles-for-lying-listings` had stopped failing. The mu
 | 7aa286fb, which lacks only the protocol's fix of s4raise-1 | 890000000 | 110,938 | No wrong answer, and [2 stalls](bugs/simulator-seeds-stall-without-a-diagnosis.md) that 451e203b has too |
 
 One seed with `--small-tables`, 610422195, was reported as a violation because of a fault of the checker (checker-3), which is fixed.
+
+## Thirty minutes of random faults on real processes
+
+`bin/maskstore-harness run scenarios/soak-conditional.toml` ran nine server processes with two faults at a time, once, on 16 cores of a virtual machine whose other cores and disk were busy.
+
+| Operations checked | Violations; failed; undecided | Suspects |
+|---|---|---|
+| 15,398,615 | 0; **23,367** ([soak-1](../docs/known-issues.md)); 0 | Six of the nine servers that lied at some time |

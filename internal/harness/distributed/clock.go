@@ -1,5 +1,3 @@
-// Package distributed moves measurements between the processes of a run on several machines:
-// clock readings from the collector, and recordings to it. It carries no commands.
 package distributed
 
 import (

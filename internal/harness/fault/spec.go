@@ -13,7 +13,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 )
 
-// The kinds of fault. docs/harness.md describes each.
+// The kinds of fault. Package scenario describes each.
 const (
 	Lie              = "lie"
 	Kill             = "kill"

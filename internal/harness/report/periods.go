@@ -8,7 +8,7 @@ import (
 )
 
 // PeriodLimits selects a part of the run, and says what must hold in it. A zero limit is not checked.
-// The ratios compare with the first period of the scenario. docs/harness.md documents the fields.
+// The ratios compare with the first period of the scenario. Package scenario documents the fields.
 type PeriodLimits struct {
 	Label string        `toml:"label"`
 	Start load.Duration `toml:"start"`

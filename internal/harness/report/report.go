@@ -1,4 +1,3 @@
-// Package report checks a recorded run and summarizes it as text, JSON and a plot.
 package report
 
 import (

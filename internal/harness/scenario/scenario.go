@@ -1,4 +1,3 @@
-// Package scenario reads scenario files: a cluster, a load, faults and the expected result.
 package scenario
 
 import (
@@ -16,7 +15,7 @@ import (
 	"pickett.example/maskstore/internal/util/tomlfile"
 )
 
-// Scenario is a scenario file. docs/harness.md documents the fields.
+// Scenario is a scenario file. The package comment documents the fields.
 type Scenario struct {
 	Name string `toml:"name"`
 	Base string `toml:"base"` // the file that supplies the top-level settings that this one omits

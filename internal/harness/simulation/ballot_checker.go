@@ -11,7 +11,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file checks the invariants of ballots (docs/testing.md, "The checks"). They find a flaw
+// This file checks the invariants of ballots (doc.go, "The checks"). They find a flaw
 // even if no later operation happens to meet the schedule that turns it into a wrong result.
 
 // CountEmptyBallots counts the versions that repeat a lower one's value and table.

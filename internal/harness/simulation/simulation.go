@@ -1,9 +1,3 @@
-// Package simulation runs the production client, replica, storage engine, repair agent and
-// membership change under simulated time, network and disks. A seed determines a run completely.
-//
-// A run has a fault phase, in which the seed selects a few kinds of fault and a workload, and a
-// recovery phase, in which every operation must finish. Safety is checked throughout.
-// docs/guarantees.md states the fault model that the runs stay within.
 package simulation
 
 import (
