@@ -1,9 +1,3 @@
-// Package admission decides which requests a congested server executes in full.
-//
-// With thousands of nearly idle clients, the queue of an overloaded server is in the kernel or at a
-// bottleneck link, where the server cannot see it. Its clients can, so requests report the queueing
-// delay of their client's latest round trip. That one signal covers both directions of the link and
-// the CPU, on any transport. See journal/overload-control.md.
 package admission
 
 import (

@@ -12,7 +12,7 @@ import (
 )
 
 // The body of a control frame starts with one of these bytes, none of which is a wire.Kind.
-// docs/wire-protocol.md and docs/transport.md list their fields.
+// The functions of this package define their fields.
 const (
 	// On TLS connections:
 	KindClock = 0xfe // the server's time, from which the client computes wire.Request.Deadline

@@ -1,8 +1,3 @@
-// Package rpc matches replies to requests over a Link that may lose, duplicate and reorder
-// messages. It owns request IDs, timeouts and the estimate of each server's health.
-//
-// It has no socket, goroutine, global clock or randomness, so it is deterministic when one
-// goroutine drives it.
 package rpc
 
 import (

@@ -1,8 +1,3 @@
-// Package tlsconn carries wire frames on one TLS connection, at either end. It never blocks a sender on the network.
-//
-// Messages dominate the store's CPU time, so a connection has no writer goroutine: Flush
-// encrypts the queued frames and writes them with one system call on the caller's goroutine.
-// The reader decodes and dispatches every frame inline. An idle connection holds no frame buffer.
 package tlsconn
 
 import (
