@@ -23,11 +23,56 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show each site's state, the suspects and the remaining fault tolerance",
 		Long: `Show the state of the sites and servers, the servers that the repair agents suspect, undecided records,
 certificates that expire within 30 days, and how many more failures the weakest group tolerates.
+Above 30 rows, the text sums up the active sites and omits the active servers.
 
-It exits with 0 only if all servers are active, no record is undecided, no archive fails, and a
-repair agent reaches every server. With --can-stop or --can-stop-site, it exits with 0 only if every
-affected group would keep a write quorum and a repair agent could activate the servers again. It
-stops nothing. With --site, it exits with 0 if all servers of that site are active.`,
+It exits with 0 only if all servers are active, no record is undecided, nothing is suspended, no
+agent reports active old disks, no archive fails, and a repair agent reaches every server and enough
+members of its groups to catch it up. Suspects change the exit code only if a group has no write
+quorum without them.
+
+With --can-stop or --can-stop-site, it exits with 0 only if every affected group would keep a write
+quorum and a repair agent could activate the servers again. It stops nothing. With --site, it exits
+with 0 if all servers of that site are active.
+
+The fields of --json:
+  sites
+      name, active_count, recovering_count, unreachable_count, record_count, releases.
+  servers
+      id, site, state (active, recovering or unreachable), detail, release, record_count,
+      stored_bytes. A server reports these itself.
+  tolerated_failure_count
+      The weakest group's healthy members minus the write quorum. A member is healthy if it is
+      active and not a suspect. A recovering server counts as failed in all its groups, also where
+      it serves, so during a catch-up or a membership change this is the worst case.
+  partitions_below_quorum
+      Partitions with fewer healthy members than the write quorum.
+  suspects
+      Servers that sent a repair agent a reply which no correct server sends.
+  lagging
+      Servers that stay behind although they are being repaired. That is no proof of forgery.
+  backlog
+      By server ID, the estimated number of records that an active server has missed, and that
+      anti-entropy is copying. It covers the partitions of the listed agents that answer. Answers
+      are correct meanwhile, so it does not change the exit code.
+  suspended_records
+      Records that a run of settle has not finished; absent if there are none.
+  unfinished_command, command_error
+      The kind, source, host and started_at of an unfinished bulk command, or why it is unknown.
+      Neither changes the exit code.
+  suspended_partition_count
+      Partitions that await a restore; absent if there are none.
+  undecided
+      Records on which some server abstains.
+  repair_agents
+      Whether each agent answered, the missed_servers that it does not reach, and the
+      unordered_disks that it does not activate. If none answered, suspects, lagging and undecided
+      can be empty only because they are unknown.
+  forked
+      A server has shown another map of this epoch.
+  expiring_certificates
+      The caller's and the servers' certificates that expire within 30 days.
+  stop_check
+      With --can-stop: servers, safe, reason, and the two tolerance fields for their groups.`,
 		Example: "  maskstore status\n  maskstore status --can-stop s3 --can-stop-site site-7",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
