@@ -1,5 +1,3 @@
-// Package storage is a log-structured store for a server's versions and values. Its
-// caller keeps the index in memory. docs/storage.md describes the format and the recovery.
 package storage
 
 import (

@@ -1,7 +1,3 @@
-// Package audit writes the gateway's audit log, either to segment files that it rotates itself, or to a pipe.
-//
-// One goroutine writes all waiting entries with one fsync. Callers only wait for that goroutine,
-// so a blocked disk holds none of them beyond its timeout. journal/audit-log.md has the design's reasons.
 package audit
 
 import (

@@ -1,8 +1,3 @@
-// Package limits divides the gateway's memory among its requests.
-//
-// Each Class of reservation has a guaranteed part, so that no kind of request can starve another. The rest
-// is shared by all classes and by the open connections. docs/gateway.md describes the effects for callers,
-// and journal/gateway-limits.md has the reasons.
 package limits
 
 import (
