@@ -81,6 +81,9 @@ func (e *endpoint) readSocket() {
 	if len(batch) == udp.MaxBatchCount {
 		socketDelay = s.now - batch[len(batch)-1].receivedAt
 	}
+	if len(e.socket) > e.costs.socketCapacity/2 {
+		socketDelay = max(socketDelay, udp.FullSocketDelay)
+	}
 	e.chargeProcessor(time.Duration(len(batch)) * e.costs.perDatagram)
 	e.handleDatagrams(socketDelay, batch...)
 	e.scheduleSocketRead()

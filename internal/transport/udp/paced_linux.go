@@ -151,6 +151,9 @@ func (s *pacedSocket) handleBatch(descriptor uintptr, r *receiver) (isFull bool)
 		var socketDelay time.Duration
 		if count == vectorLength {
 			socketDelay = getLastDatagramAge(descriptor)
+			if isNearlyFull(descriptor) {
+				socketDelay = max(socketDelay, FullSocketDelay)
+			}
 		}
 		r.handler.BeginBatch(socketDelay, count)
 		r.vector.visitDatagrams(count, r.handler.HandleDatagram)
@@ -170,6 +173,15 @@ func getLastDatagramAge(descriptor uintptr) time.Duration {
 		return 0
 	}
 	return max(time.Duration(time.Now().UnixNano()-receivedAt.Nano()), 0)
+}
+
+// isNearlyFull reports whether datagrams take over half of the receive buffer. The kernel frees that memory a quarter at a time.
+func isNearlyFull(descriptor uintptr) bool {
+	var usage [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(usage))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&usage)), uintptr(unsafe.Pointer(&size)), 0)
+	return errno == 0 && usage[unix.SK_MEMINFO_RMEM_ALLOC] > usage[unix.SK_MEMINFO_RCVBUF]/2
 }
 
 // startHelper does nothing if all helpers run. A helper ends once the socket is empty.

@@ -8,6 +8,9 @@ import (
 // MaxBatchCount is the most datagrams of one read. A read that returns fewer has emptied the socket, on Linux.
 const MaxBatchCount = 32
 
+// FullSocketDelay is the least delay that a nearly full socket reports. A short queue drops datagrams instead of delaying them.
+const FullSocketDelay = 220 * time.Millisecond
+
 // BatchHandler takes the datagrams of one goroutine.
 type BatchHandler interface {
 	// BeginBatch precedes the datagrams of one read, on Linux. socketDelay is how long the last of them has waited,
