@@ -83,6 +83,10 @@ These are single runs of `fleet-overload` on four cores of a machine with a load
 In the second run the load processes saturated their three cores, and dispatched calls up to 18 s late. It therefore shows neither that the design holds at that size nor that it fails. The first had no such lag.
 The retries of a surge's first seconds may have caused the saturation. The run must be repeated with more cores for the load.
 
+A separate load program offered 5,000 calls/s from 3,000 workstations, with small socket buffers. It collapsed in two runs on four cores, again with a saturated load process, dispatch up to 12 s late, and about 20,000 handshakes.
+The handshake limit did not apply, because the clients shared the agent's address. Scaled to 1,700 calls/s against 38% of a core, it served 1,000 a second without a dial, and was normal 1 s after the surge.
+Those runs showed that a socket can overflow before its wait reaches 200 ms, so a half-full socket now counts as such a wait.
+
 In the simulator, after the first 4 s of a surge, 132% of the capacity succeeds at twice the load and 110% at five times, because the redundant requests are shed. The read p99 is 105 and 121 ms, and refusals take 250 ms.
 
 ## What remains
