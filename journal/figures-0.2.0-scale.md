@@ -42,7 +42,7 @@ Load processes were then saturated, with up to 18,864 open file descriptors each
 
 ## Hot records and congestion
 
-These single runs of 0.2.0 are [the wide-area scenarios](../docs/harness.md#the-wide-area-scenarios), shortened to about 25 s: twelve servers with links of 100 Mbit/s, and n=9.
+These single runs of 0.2.0 are [the wide-area scenarios](../docs/harness.md), shortened to about 25 s: twelve servers with links of 100 Mbit/s, and n=9.
 
 | Scenario | Target | 2 cores per server | 6 cores |
 |---|---|---|---|

@@ -54,7 +54,7 @@ One run each, at one fifth, unless the row says otherwise. Operations failed onl
 
 ## Hot records and congestion
 
-These are [the wide-area scenarios](../docs/harness.md#the-wide-area-scenarios), shortened to 15 to 44 measured seconds: twelve servers with links of 100 Mbit/s, and n=9.
+These are [the wide-area scenarios](../docs/harness.md), shortened to 15 to 44 measured seconds: twelve servers with links of 100 Mbit/s, and n=9.
 One record gets 1,800 reads and 180 writes a second. Its servers' tunnels take about one core each. Every history is linearizable, and misses are bold.
 
 | Seconds from the fault's end to the first second whose read p99 is within 1.25x of its earlier value | Target | 2 cores per server, three runs | 4 cores, one run |

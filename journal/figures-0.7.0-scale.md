@@ -104,3 +104,45 @@ It affected two to five records in each run, and matters if one of them is hot. 
 | `scripts/measure-growth 240 1000` | The same epochs stored 1.16 times the necessary copies, in 437 s. Every history is linearizable. For two of those minutes the servers had only three shared cores, and **1,520 operations failed** in the two loads that overlapped that time. |
 
 At each epoch all servers compute the new groups at once on those cores, so the read p99 was up to 0.8 s with 500 servers, and 3.4 s with 1,000.
+
+## The extrapolation to the national target
+
+The target has 480 servers at 240 sites, 500,000 workstations, 160 million records of 2 KB, and 200,000 operations/s, of which 20,000 are edits.
+**It has never run.** The measured column is [one run of `national-tenth`](../docs/scale.md#the-contract), in which each server had the target's rate and its share of the workstations.
+Every figure in the last column is computed.
+
+| For each server | Measured at a tenth | Rule | Computed for the target |
+|---|---|---|---|
+| Records | 2.1 million | 160 million × 10 / 480 | 3.3 million |
+| CPU of the process, mean | 0.5 cores | The same rate | 0.5 cores, or 240 in all |
+| Memory, highest | 573 MiB | Proportional to the records | 910 MiB |
+| Disk in use after the preload | 5.7 GB | Proportional to the records | 9 GB. [The rule above](../docs/capacity.md#size-a-server) provides 20 GB. |
+| Packets received a second, mean and busiest | 7,600 and 11,500 | The same rate | The same |
+| Mbit/s received, mean and busiest | 30 and 45 | The same rate | The same |
+| Mbit/s sent, mean and busiest | 47 and 94 | The same rate | The same, so a link of 100 Mbit/s is too small |
+| After a power loss: listening, median and last | 3 and 9 s | Proportional to the records | 5 and 14 s |
+| After a power loss: active, median and last | 8 and 16 s | That start, and the same catch-up | 10 and 21 s, with one agent for 24 servers |
+| Handshakes in the 15 s after a power loss | 290 | The same workstations for each server | The same |
+
+The later starts would probably use up the 2 s by which the tenth met its limit of 15 s for normal service.
+
+| For the cluster | Measured | Computed for the target |
+|---|---|---|
+| CPU of all agents | 0.55 cores for 48 servers | 5.5 cores |
+| [Refill](../docs/measurements.md#several-repair-agents) of a site of two servers, by four agents with 200 Mbit/s each | 31,000 records/s | 3.6 minutes |
+| [Restore](../docs/measurements.md#import-export-and-restore) from one host | 17,000 records/s | 2.6 hours, or less from several hosts |
+| Downloads of the [map](../docs/placement.md#size-of-the-map) in each epoch | 7.3 kB with 1,000 servers | At most 3.7 GB in all |
+| First contact of every workstation with one server | About 1 ms of CPU each | 8 minutes of one core, and the same again each day for renewals |
+
+`contract-whole` shows the effect of more servers: with five times as many, its two agents used the same CPU time, and its smaller servers were active sooner.
+
+**Latency.** An operation involves ten servers at any size, so the extrapolation predicts the same latency as at a tenth. That run [missed both latency limits](../docs/scale.md#the-contract) on oversubscribed hosts.
+Nothing yet shows that dedicated machines meet them.
+
+The extrapolation does not cover these cases:
+
+- **A hotter record.** One record's load falls on ten servers, however many there are. The run's hottest record had the target's 2,000 reads a second, and 110 edits.
+  The same Zipf distribution over the whole target would give it about five times those reads, and nine times those edits.
+- **Ten times as many different workstations at each server.** A server keeps no lasting state for one, but more of its requests would miss its cache of sessions.
+- **Archives,** which have run with 24 real servers, with 480 emulated ones, and with at most 3 GB.
+- **A third of the sites down,** which has run [with 30 sites on one machine](../docs/scale.md#a-third-of-the-sites-down).

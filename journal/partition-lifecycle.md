@@ -10,7 +10,7 @@ A partition had three states and six booleans, assigned in seven files. Of their
 `replica/lifecycle` has seven phases, three states of the copies and one fact about read errors. `Apply` is pure, and its table lists every change of the phase.
 A test checks ten invariants on all 1,176 transitions. The per-record states of undecided records stay in `replica`, because they depend on the log's unreadable tails.
 
-Six commands have their own kinds ([wire protocol](../docs/wire-protocol.md#commands)). They landed before release 0.5.0, so the adapter for revision 4 could be deleted with that revision.
+Six commands have their own kinds ([wire protocol](../docs/wire-protocol.md)). They landed before release 0.5.0, so the adapter for revision 4 could be deleted with that revision.
 
 | Option | Outcome |
 |---|---|

@@ -1,7 +1,7 @@
 # Targets
 
 The current figure of each line under "Done when", by issue. Misses are bold. The methods are in [Scale](../docs/scale.md), [Patches](../docs/measurements.md#concurrent-patches),
-[Simulation](../docs/testing.md#result) and [the campaigns](simulation-campaigns.md).
+[Simulation](../docs/testing.md) and [the campaigns](simulation-campaigns.md).
 
 ## 9: wrong answers, lost writes and endless outages
 

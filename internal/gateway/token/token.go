@@ -1,7 +1,3 @@
-// Package token stores and checks the bearer tokens of a gateway.
-//
-// A gateway has two sources of tokens. Its token file lists tokens with full access, in plain text. The token
-// directory beside it has one file for each scoped token, with the token's hash. docs/security.md describes both.
 package token
 
 import (
