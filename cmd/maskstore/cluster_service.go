@@ -26,7 +26,9 @@ func newClusterActivateCommand() *cobra.Command {
 		Long: `Put a new cluster into service, once every server and repair agent from "init" is running.
 
 The command may be interrupted and repeated. If this directory, a server or a repair agent
-shows that the cluster was activated before, it declares no server complete.`,
+shows that the cluster was activated before, it declares no server complete.
+A second activation therefore succeeds only if all of them were reset to their files from "init".
+A client that has used the first activation then refuses the cluster.`,
 		Example: "  maskstore cluster activate --config cluster/admin.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -26,7 +26,11 @@ func newDevCommand() *cobra.Command {
 		Long: `Create or reopen a cluster in DIRECTORY: one process for each server, a repair agent and a gateway.
 
 It prints a line that starts with "ready" once every server is active. It does not restart a
-server that exits. SIGINT or SIGTERM stops the cluster. A reopened cluster keeps its parameters.`,
+server that exits. SIGINT or SIGTERM stops the cluster. On Linux its processes also end if the
+command is killed. A reopened cluster keeps its parameters, and refuses a flag that contradicts them.
+
+Each daemon takes two consecutive ports, the second for monitoring: the gateway, the agent, and then
+the servers. Unless GOMAXPROCS is set, the servers share half of the cores, and each gets at least two.`,
 		Example: "  maskstore dev --dir cluster\n  maskstore dev --dir large --servers 240 --sites 60",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -1,21 +1,3 @@
-// Package envelope derives record IDs and encrypts values, so that servers see neither keys nor values.
-//
-// A stored value is
-//
-//	format (1) | value key ID (4) | nonce (24) | ciphertext | tag (16)
-//
-// under XChaCha20-Poly1305. The associated data is the format, the key ID, the record ID, and the
-// version's counter, time, origin and sequence, so a value cannot be moved to another record or
-// version. The plaintext is
-//
-//	flags (1) | key length (2) | writer length (1) | provenance length (2) | key | writer | provenance | value
-//
-// Integers are big-endian. That is format 2. Format 1, which is only read, has no provenance or provenance
-// length, and its associated data ends with the time. Format 3 adds an extension, which a reader may ignore:
-//
-//	... | provenance length (2) | extension length (2) | key | writer | provenance | extension | value
-//
-// If it has flagCompressed, its value is a Zstandard frame that states its size, followed by skippable frames.
 package envelope
 
 import (
