@@ -277,3 +277,26 @@ func TestLostChunkMakesTheOutcomeUnknown(t *testing.T) {
 		t.Errorf("the copy returned %v after the evaluations at %v, expected %v", err, r.requests[0].evaluationTimes, ErrEntryEvicted)
 	}
 }
+
+// A restore that skips a record adds the backup's IDs to its table, from where they move to a later chunk.
+func TestRestoredIDDoesNotHideTheResultInAnEarlierChunk(t *testing.T) {
+	r := newRetentionRun(0, flawNone)
+	r.faultRate = 0
+	r.allowsRelease7 = false
+	r.capacity.ChainRequestCount = requesttable.DefaultCapacity.ChainRequestCount
+	storeChunks := func() {
+		for expectedCount := r.chunkStoreCount + 3; r.chunkStoreCount < expectedCount; {
+			_, _ = r.sendCopy(r.addRequest(0))
+		}
+	}
+	first, _ := r.sendCopy(r.addRequest(0))
+	storeChunks()
+	writer := &modelWriter{modelGroup: r.modelGroup, clock: modelStartTime}
+	if _, err := FenceRecord(writer, wire.RecordID{}, requesttable.Request{ID: r.requests[0].id}); err != nil {
+		t.Fatal(err)
+	}
+	storeChunks()
+	if result, err := r.sendCopy(0); err != nil || !isSameETag(result.ETag, first.ETag) {
+		t.Errorf("the copy returned %v and %v, expected the ETag %v", result.ETag, err, first.ETag)
+	}
+}

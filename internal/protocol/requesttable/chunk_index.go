@@ -271,6 +271,7 @@ func (c *indexedChain) addMatches(
 	record wire.RecordID, chain wire.ChunkChain, queries []wire.ChunkQuery, store ChunkStore, answer *wire.ChunkAnswer,
 ) (missingIndex int) {
 	for queryIndex, query := range queries {
+		var match *Entry
 		for _, index := range c.listCandidateChunks(query, chain.ChunkCount) {
 			id := GetChunkID(record, wire.ChunkAddress{Slot: chain.Slot, Index: index})
 			content, _, isValid := decodeChunk(store.ReadChunk(id, c.chunks[index].digest))
@@ -278,9 +279,15 @@ func (c *indexedChain) addMatches(
 				return int(index)
 			}
 			if entry, isFound := content.findMatch(query); isFound {
-				answer.Matches = append(answer.Matches, newChunkMatch(chain.Slot, queryIndex, entry))
-				break
+				match = &entry
+				// A restore adds IDs with the outcome Unknown, although an earlier chunk may have their results.
+				if query.IsTag || entry.Outcome != Unknown {
+					break
+				}
 			}
+		}
+		if match != nil {
+			answer.Matches = append(answer.Matches, newChunkMatch(chain.Slot, queryIndex, *match))
 		}
 	}
 	return -1
