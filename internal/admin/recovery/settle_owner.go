@@ -28,8 +28,7 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 	}
 	var listedIDs []wire.RecordID
 	for id, c := range s.iterateRelatedCopies {
-		needsNoKey := requesttable.MayBeChunkID(id)
-		if _, isErased := s.findErasure(c); isErased || needsNoKey || slices.Contains(s.options.KeyedIDs, id) {
+		if _, isErased := s.findErasure(c); isErased || slices.Contains(s.options.KeyedIDs, id) {
 			return id, true
 		}
 		version := s.findHighestVouched(c)
@@ -52,7 +51,21 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 			}
 		}
 	}
+	if !isIdentified && s.isLoneChunk() {
+		return s.record, true
+	}
 	return owner, isIdentified
+}
+
+// isLoneChunk reports whether s.record may be a chunk of request IDs, which has no key, and no other related ID is undecided.
+// The form of an ID proves nothing about the others, so it must not cause their activation.
+func (s *settlement) isLoneChunk() bool {
+	for id := range s.iterateRelatedCopies {
+		if id != s.record && s.hasAbstainer(id) {
+			return false
+		}
+	}
+	return requesttable.MayBeChunkID(s.record)
 }
 
 // checkKey reports whether a candidate of id has a key with that ID, or else is a proven forgery. It may be neither.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/auxiliary"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records/envelope"
 	"pickett.example/maskstore/internal/records/provenance"
@@ -213,6 +214,9 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute Dispute) {
 func openValue(keyring *envelope.Keyring, record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
 	if auxiliary.IsRegisterVersion(version) {
 		return envelope.Plaintext{}, errors.New("it is the state of a conditional write, and no value")
+	}
+	if requesttable.IsChunk(record, &version) {
+		return envelope.Plaintext{}, errors.New("it is a chunk of a busy record's request IDs, and no value")
 	}
 	if version.IsZero() {
 		return envelope.Plaintext{}, errors.New("it says that the record does not exist, which --delete chooses")
