@@ -29,3 +29,7 @@ given name from a twin, but the writer knows.
 `Patient` in invalid JSON could follow a deletion. It models one record, without imports or restores.
 The client of `TestNoSequenceOfFaultsGivesAWrongChart` tries another person in every chart that has had a `Patient`.
 Without the guard, 20 of its 112 seeds fail. It still registers no first `Patient` beside another person's entries.
+
+A test on real processes found two gaps. The guard accepted another person under capitalized member names, which Go's
+`encoding/json` reads, or in an array or a nested Bundle, and it accepted a `Patient` without any identifying member.
+And the empty lists that closing creates counted as clients' edits, so a move out of a closed chart named 65 of them.

@@ -54,7 +54,8 @@ func TestRevertReturnsNoEntryOfAPatientWhoHasLeftTheChart(t *testing.T) {
 	f.readWholeHistory(misfiledListKey)
 	c.cli.requireExit(0, "cert", "revoke", "stolen")
 	c.cli.run(nil, "import", "undo", "south-1")
-	c.cli.putValue("Patient/3/Patient", `{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Patient","id":"3"}}]}`)
+	c.cli.putCorrection("Patient/3/Patient",
+		`{"resourceType":"Bundle","type":"collection","entry":[{"resource":{"resourceType":"Patient","id":"3"}}]}`)
 	requireSubstrings(t, c.cli.requireExit(6, "revert", "--client", "stolen", "--since", since).stdout, "a patient has left the chart")
 	c.cli.requireExit(3, "get", misfiledListKey)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -20,6 +21,9 @@ var ErrPersonChange = sentinel.New("the write may give the chart another person"
 
 // identifyingMembers are those of a Patient that only a correction may change.
 var identifyingMembers = []string{"name", "birthDate", "gender", "identifier"}
+
+// maxResourceDepth bounds the work of listPersons, which treats a deeper value as invalid JSON. A Bundle has four levels.
+const maxResourceDepth = 8
 
 var personGuard = records.ValueGuard{
 	Allows: keepsPerson,
@@ -57,35 +61,63 @@ func keepsPerson(current records.Record, next envelope.Plaintext) bool {
 	return !slices.ContainsFunc(persons, func(person string) bool { return !slices.Contains(known, person) })
 }
 
-// listPersons describes each resource of a Bundle, or else value itself, that has one of identifyingMembers.
+// listPersons describes each Patient in value. It reads as leniently as common JSON libraries, which ignore the case of
+// member names, and also finds a resource outside a Bundle or in a nested one.
 func listPersons(value []byte) (persons []string, isJSON bool) {
 	value = bytes.TrimPrefix(value, []byte("\uFEFF"))
 	if !jsontext.Value(value).IsValid() {
 		return nil, false
 	}
-	object := rawjson.SplitObject(bytes.TrimSpace(value))
-	resources := []rawjson.Object{object}
-	for _, entry := range rawjson.SplitArray(object.GetValue("entry")) {
-		resources = append(resources, rawjson.SplitObject(rawjson.SplitObject(entry).GetValue("resource")))
-	}
-	for _, resource := range resources {
-		if person := describePerson(resource); person != "" {
-			persons = append(persons, person)
+	level := []jsontext.Value{bytes.TrimSpace(value)}
+	for range maxResourceDepth {
+		var children []jsontext.Value
+		for _, parent := range level {
+			object := rawjson.SplitObject(parent)
+			if person := describePerson(object); person != "" {
+				persons = append(persons, person)
+			}
+			if parent.Kind() == '[' {
+				children = append(children, rawjson.SplitArray(parent)...)
+			}
+			children = append(children, selectValues(object, "entry")...)
+			children = append(children, selectValues(object, "resource")...)
 		}
+		level = children
 	}
-	return persons, true
+	return persons, len(level) == 0
 }
 
 // describePerson ignores what JSON libraries change: white space, escapes, the order of members, and empty members.
+// It returns "" unless resource is a Patient, or is no Bundle and has one of identifyingMembers.
 func describePerson(resource rawjson.Object) (description string) {
-	if resource.GetString("resourceType") == "Bundle" { // It may have an identifier of its own.
+	hasType := func(resourceType string) bool {
+		return slices.ContainsFunc(selectValues(resource, "resourceType"), func(value jsontext.Value) bool {
+			return rawjson.DecodeString(value) == resourceType
+		})
+	}
+	if hasType("Bundle") && !hasType("Patient") { // It may have an identifier of its own.
 		return ""
 	}
 	for _, name := range identifyingMembers {
-		member := jsontext.Value(bytes.Clone(resource.GetValue(name)))
-		if member.Canonicalize() == nil && !slices.Contains([]string{"null", "[]", `""`}, string(member)) {
-			description += name + string(member)
+		for _, member := range selectValues(resource, name) {
+			member = member.Clone()
+			if member.Canonicalize() == nil && !slices.Contains([]string{"null", "[]", `""`}, string(member)) {
+				description += name + string(member)
+			}
 		}
 	}
+	if description == "" && hasType("Patient") {
+		return "unidentified"
+	}
 	return description
+}
+
+// selectValues returns the values of the members that have name in any letter case.
+func selectValues(object rawjson.Object, name string) (values []jsontext.Value) {
+	for _, member := range object {
+		if strings.EqualFold(member.Name, name) {
+			values = append(values, member.Value)
+		}
+	}
+	return values
 }

@@ -12,6 +12,8 @@ import (
 const (
 	ada = `{"resourceType":"Patient","name":[{"family":"Sample","given":["Ada"]}],"birthDate":"1940-01-01","gender":"female"}`
 	ben = `{"resourceType":"Patient","name":[{"family":"Other","given":["Ben"]}]}`
+
+	unidentified = `{"resourceType":"Patient","telecom":[{"value":"1"}]}`
 )
 
 func formatBundle(resources ...string) string {
@@ -30,21 +32,30 @@ func TestOnlyAnEqualPersonReplacesAPatient(t *testing.T) {
 		current, next string
 		isAllowed     bool
 	}{
-		"telephone":               {formatBundle(ada), editAda(`"gender"`, `"telecom":[{"value":"1"}],"gender"`), true},
-		"other JSON library":      {formatBundle(ada), "\uFEFF " + editAda(`"family":"Sample","given":["Ada"]`, `"given": ["\u0041da"], "family":"Sample"`), true},
-		"empty identifiers":       {formatBundle(ada), editAda(`"gender"`, `"identifier":[],"gender"`), true},
-		"removed entry":           {formatBundle(ada, ben), formatBundle(ada), true},
-		"emptied list":            {formatBundle(ada), formatBundle(), true},
-		"text without a Patient":  {"first", "second", true},
-		"name":                    {formatBundle(ada), editAda("Ada", "Eve"), false},
-		"birth date":              {formatBundle(ada), editAda("1940", "1941"), false},
-		"gender":                  {formatBundle(ada), editAda("female", "male"), false},
-		"identifier":              {formatBundle(ada), editAda(`"gender"`, `"identifier":[{"value":"1"}],"gender"`), false},
-		"second person":           {formatBundle(ada), formatBundle(ada, ben), false},
-		"resource without Bundle": {formatBundle(ada), ben, false},
-		"after an emptied list":   {formatBundle(), formatBundle(ben), false},
-		"after a deletion":        {"", formatBundle(ben), false},
-		"duplicate member":        {formatBundle(ada), editAda(`"gender"`, `"name":[{"text":"Ben"}],"gender"`), false},
+		"telephone":                     {formatBundle(ada), editAda(`"gender"`, `"telecom":[{"value":"1"}],"gender"`), true},
+		"other JSON library":            {formatBundle(ada), "\uFEFF " + editAda(`"family":"Sample","given":["Ada"]`, `"given": ["\u0041da"], "family":"Sample"`), true},
+		"empty identifiers":             {formatBundle(ada), editAda(`"gender"`, `"identifier":[],"gender"`), true},
+		"removed entry":                 {formatBundle(ada, ben), formatBundle(ada), true},
+		"emptied list":                  {formatBundle(ada), formatBundle(), true},
+		"text without a Patient":        {"first", "second", true},
+		"name":                          {formatBundle(ada), editAda("Ada", "Eve"), false},
+		"birth date":                    {formatBundle(ada), editAda("1940", "1941"), false},
+		"gender":                        {formatBundle(ada), editAda("female", "male"), false},
+		"identifier":                    {formatBundle(ada), editAda(`"gender"`, `"identifier":[{"value":"1"}],"gender"`), false},
+		"second person":                 {formatBundle(ada), formatBundle(ada, ben), false},
+		"resource without Bundle":       {formatBundle(ada), ben, false},
+		"after an emptied list":         {formatBundle(), formatBundle(ben), false},
+		"after a deletion":              {"", formatBundle(ben), false},
+		"capitalized members":           {formatBundle(ada), `{"Entry":[{"Resource":{"ResourceType":"Patient","Name":[{"Text":"Ben"}]}}]}`, false},
+		"name in two cases":             {formatBundle(ada), editAda(`"gender"`, `"Name":[{"text":"Ben"}],"gender"`), false},
+		"array of resources":            {formatBundle(ada), "[" + ben + "]", false},
+		"entry without resource":        {formatBundle(ada), `{"resourceType":"Bundle","entry":[` + ben + `]}`, false},
+		"nested Bundle":                 {formatBundle(ada), formatBundle(formatBundle(ben)), false},
+		"deeply nested Bundle":          {formatBundle(ada), formatBundle(formatBundle(formatBundle(ben))), false},
+		"removed identity":              {formatBundle(ada), formatBundle(unidentified), false},
+		"unidentified after a deletion": {"", formatBundle(unidentified), false},
+		"still unidentified":            {formatBundle(`{"resourceType":"Patient"}`), formatBundle(unidentified), true},
+		"duplicate member":              {formatBundle(ada), editAda(`"gender"`, `"name":[{"text":"Ben"}],"gender"`), false},
 	} {
 		current := records.Record{Version: wire.Version{Counter: 1}, Plaintext: envelope.Plaintext{Value: []byte(c.current)}}
 		if isAllowed := keepsPerson(current, envelope.Plaintext{Value: []byte(c.next)}); isAllowed != c.isAllowed {

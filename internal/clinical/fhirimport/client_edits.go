@@ -37,7 +37,8 @@ func (s *bindingStage) findEditedLists(ctx context.Context) (editedKeys []string
 	isReviewed := func(chartID string) bool { return slices.Contains(s.options.ReviewedChartIDs, chartID) }
 	chartIDs := slices.DeleteFunc(slices.Collect(maps.Keys(s.reassignedCharts)), isReviewed)
 	err = s.visitChartLists(ctx, chartIDs, func(_ context.Context, key string, list records.Record) error {
-		if !chart.IsPatientKey(key) && !provenance.Decode(bulk.GetPlaintext(list)).IsImported {
+		isOnlyClosed := list.IsClosed() && list.Deleted && list.Writer == "" // It never had a value.
+		if !chart.IsPatientKey(key) && !isOnlyClosed && !provenance.Decode(bulk.GetPlaintext(list)).IsImported {
 			mutex.Lock()
 			defer mutex.Unlock()
 			editedKeys = append(editedKeys, key)
