@@ -32,8 +32,11 @@ func newFixture(t *testing.T) *fixture {
 	return &fixture{t: t, now: time.Second, decisions: map[uint64]Decision{}, replies: map[uint64]*wire.TicketReply{}}
 }
 
-func (f *fixture) sendPrepare(writer uint64) {
-	request := &wire.Request{Kind: wire.KindPrepare, TicketID: writer, MinTurn: testMinTurn, Minimum: wire.RecordBallot{Nonce: writer}}
+func (f *fixture) sendPrepare(writer uint64) { f.sendPrepareWithRound(writer, 0) }
+
+func (f *fixture) sendPrepareWithRound(writer, round uint64) {
+	minimum := wire.RecordBallot{Round: round, Nonce: writer}
+	request := &wire.Request{Kind: wire.KindPrepare, TicketID: writer, MinTurn: testMinTurn, Minimum: minimum}
 	f.decisions[writer] = Hold
 	decision := f.AdmitPrepare(f.now, request, func() Resume {
 		f.heldCount++
@@ -135,6 +138,18 @@ func TestEarlierTicketPreemptsOnlyAfterTheMinimumTurn(t *testing.T) {
 	f.checkDecision(1, Execute)
 	f.advanceTime(maxHoldTime)
 	f.checkDecision(3, Decline)
+}
+
+func TestRepeatedPrepareWithAMinimumRestartsTheMinimumTurnOnce(t *testing.T) {
+	f := newFixture(t)
+	f.joinQueue(2, 1)
+	f.advanceTime(testMinTurn - 1)
+	f.sendPrepareWithRound(2, 64)
+	f.advanceTime(testMinTurn - 1)
+	f.checkDecision(1, Hold)
+	f.sendPrepareWithRound(2, 128)
+	f.advanceTime(1)
+	f.checkDecision(1, Execute)
 }
 
 func TestOnlyRenewalsKeepATurnBeyondItsLease(t *testing.T) {

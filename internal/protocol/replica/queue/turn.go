@@ -23,6 +23,12 @@ type turn struct {
 	// preemption would leave that version on a part of the group, where it costs each reader further rounds.
 	protectedUntil time.Duration
 	minTurn        time.Duration // the duration of that protection
+
+	hasRestartedProtection bool
+}
+
+func (q *queue) startTurn(ticketID, nonce uint64, minTurn time.Duration) {
+	q.turn = turn{ticketID: ticketID, nonce: nonce, protectedUntil: q.now + minTurn, minTurn: minTurn}
 }
 
 // heldPrepare is a Prepare that has arrived shortly before its turn.
@@ -43,6 +49,10 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 	}
 	nonce, minTurn := request.Minimum.Nonce, min(request.MinTurn, wire.MaxLease)
 	if q.turn.ticketID == request.TicketID && q.turn.nonce == nonce {
+		// A writer that aligns the members' rounds sends its Store a round later. Further copies must not keep the turn.
+		if request.Minimum.Round > 0 && !q.turn.hasRestartedProtection {
+			q.turn.protectedUntil, q.turn.hasRestartedProtection = q.now+minTurn, true
+		}
 		return Execute // a repetition
 	}
 	q.endTurn(request.TicketID)
@@ -52,7 +62,7 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 	isFirst := (len(first) == 0 && !needsTicket) || (len(first) > 0 && first[0] == t) || isAbandoned
 	isIdle := q.turn == turn{} && !q.hasSharedTurn && !q.awaitsAnnouncements(t)
 	if isIdle && isUndecided && isFirst {
-		q.turn = turn{request.TicketID, nonce, q.now + minTurn, minTurn}
+		q.startTurn(request.TicketID, nonce, minTurn)
 		return Execute
 	}
 	// Clients measure the round trip by their Queries.
@@ -82,7 +92,7 @@ func (q *queue) grantTurn() {
 	isProtected := q.hasSharedTurn || q.now < q.turn.protectedUntil
 	if len(first) > 0 && first[0].held != nil && !isProtected && !q.awaitsAnnouncements(first[0]) {
 		t := first[0]
-		q.turn = turn{t.id, t.held.nonce, q.now + t.held.minTurn, t.held.minTurn}
+		q.startTurn(t.id, t.held.nonce, t.held.minTurn)
 		q.resumePrepare(t, Execute)
 	}
 	for _, t := range slices.Clone(q.held) {
