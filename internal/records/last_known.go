@@ -6,6 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/records/provenance"
 )
 
 // Freshness is what a downtime read knows about the age of its value.
@@ -15,7 +16,8 @@ type Freshness struct {
 	IsCurrent bool
 	// ConfirmingServers of the record's group have no later value, and DisputingServers claim one. Up to b may lie.
 	ConfirmingServers, DisputingServers int
-	// WrittenAt is when the value was written, on the writer's clock. It is zero for an edit by an earlier release than 0.8.0.
+	// WrittenAt is when the value was written, on the writer's clock. It is zero if that is unknown:
+	// for a restored value, and for an edit by an earlier release than 0.8.0.
 	WrittenAt time.Time
 }
 
@@ -46,6 +48,10 @@ func (s *Store) ReadLastKnown(ctx context.Context, key string, limit *MemoryLimi
 }
 
 func (r Record) getWriteTime() time.Time {
+	// Restore and settle store a value that is older than their write.
+	if provenance.Decode(r.Plaintext).BackupTime != 0 || provenance.GetSourceVersion(r.Plaintext, r.Version) != r.Version {
+		return time.Time{}
+	}
 	if r.Version.Sequence == 0 && r.Version.UnixNano > 0 {
 		return time.Unix(0, r.Version.UnixNano)
 	}

@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records/envelope"
+	"pickett.example/maskstore/internal/records/provenance"
 	"pickett.example/maskstore/internal/testutil/clustertest"
 )
 
@@ -34,6 +35,7 @@ func TestStore(t *testing.T) {
 		"GrownValueIsReadOnlyWithMemory":    testGrownValueIsReadOnlyWithMemory,
 		"RegisterReadsAsNeverWritten":       testRegisterReadsAsNeverWritten,
 		"SpellingsOfARequestApplyOnce":      testSpellingsOfARequestApplyOnce,
+		"CopiedValueHasNoWriteTime":         testCopiedValueHasNoWriteTime,
 		"LargestValueIsStored":              testLargestValueIsStored,
 		"ValueUnderAnUnknownKeyIsCompleted": testValueUnderAnUnknownKeyIsCompleted,
 	})
@@ -69,6 +71,34 @@ func testLargestValueIsStored(ctx context.Context, t *testing.T, openStore func(
 
 	if record := must(reader.Read(ctx, plaintext.Key)); record.Version != version || !bytes.Equal(record.Provenance, plaintext.Provenance) {
 		t.Errorf("read version %v with %d bytes of provenance, expected %v with %d", record.Version, len(record.Provenance), version, len(plaintext.Provenance))
+	}
+}
+
+// The time of a restore, or of a choice in settle, would make an old value look recent.
+func testCopiedValueHasNoWriteTime(ctx context.Context, t *testing.T, openStore func() *Store) {
+	store, base := openStore(), wire.Version{}
+	restored := provenance.Provenance{Origin: provenance.Origin{BackupTime: 1}}.AttachToSuccessor(
+		envelope.Plaintext{Key: t.Name() + "/restored", Value: []byte("old")}, base)
+	settled := envelope.Plaintext{Key: t.Name() + "/settled", Value: []byte("old")}
+	settled.Provenance = provenance.EncodeSourceVersion(base.NextSlot(), wire.Version{Counter: 7})
+	readWriteTime := func(key, expected string) time.Time {
+		for { // The Commit may still be in flight.
+			if record, freshness, err := store.ReadLastKnown(ctx, key, nil); string(record.Value) == expected {
+				return freshness.WrittenAt
+			} else if ctx.Err() != nil {
+				t.Fatalf("ReadLastKnown(%q) returned %q and %v, expected %q", key, record.Value, err, expected)
+			}
+		}
+	}
+	for _, copied := range []envelope.Plaintext{restored, settled} {
+		version := must(store.Replace(ctx, base, copied))
+		if writtenAt := readWriteTime(copied.Key, "old"); !writtenAt.IsZero() {
+			t.Errorf("%q has WrittenAt %v, expected the zero time", copied.Key, writtenAt)
+		}
+		must(store.Write(ctx, WriteRequest{Key: copied.Key, Change: Put{Value: []byte("new")}, Condition: RequireVersion(version)}))
+		if readWriteTime(copied.Key, "new").IsZero() {
+			t.Errorf("the edit of %q has no WrittenAt", copied.Key)
+		}
 	}
 }
 
