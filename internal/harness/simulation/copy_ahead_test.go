@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/agent"
+	"pickett.example/maskstore/internal/repair/scan"
 )
 
 // copyAheadCounts are the copies that a new server gets before the epoch in which it joins, by their sender.
@@ -49,6 +50,28 @@ func (s *script) replaceServer(isReachable func(*host) bool) copyAheadCounts {
 	}
 	s.require(s.runApply(options) == nil, "the change failed")
 	return counts
+}
+
+// Two commands that cancel each other's jobs would never reach the vote.
+func TestPolledCopyJobIsNotCanceledByAnother(t *testing.T) {
+	s := newAgentsScript(t, 1)
+	s.installRecords(16, s.servers[:10])
+	joining := s.servers[10]
+	joining.provision(false)
+	s.addRule(holdMessage, func(m message) bool { return m.server == joining })
+	pollJob := func(id uint64) error {
+		joins := []scan.Join{{Server: joining.Server, Partitions: []uint32{0}}}
+		_, err := s.agents[0].agent.PollCopyJob(agent.CopyJob{ID: id, Map: s.adminStore.Map().ID(), Joins: joins})
+		return err
+	}
+	for range 4 {
+		s.require(pollJob(1) == nil, "the agent has refused the first job")
+		s.runFor(300 * time.Millisecond)
+		s.require(pollJob(2) != nil, "the second job has canceled the first one, expected a refusal")
+	}
+	s.runFor(time.Second)
+	err := pollJob(2)
+	s.require(err == nil, "the job after an abandoned one returned %v", err)
 }
 
 func TestAgentsCopyAheadOfAChange(t *testing.T) {

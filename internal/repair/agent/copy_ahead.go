@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/scan"
@@ -29,12 +31,21 @@ type CopyProgress struct {
 type runningCopyJob struct {
 	id       uint64
 	progress CopyProgress
+	polledAt time.Duration
 }
 
-// PollCopyJob returns the progress of job. If job is new, it cancels the previous one and starts job. It runs in a task.
+// copyJobLease is how long after its last poll an unfinished job cannot be canceled. Two commands would otherwise
+// cancel each other's jobs without end. It is shorter than the time for which a command repeats a refused poll.
+const copyJobLease = time.Second
+
+// PollCopyJob returns the progress of job. If job is new, it cancels an abandoned one and starts job. It runs in a task.
 func (a *Agent) PollCopyJob(job CopyJob) (CopyProgress, error) {
 	if a.copyJob != nil && a.copyJob.id == job.ID {
+		a.copyJob.polledAt = a.env.Now()
 		return a.copyJob.progress, nil
+	}
+	if a.copyJob != nil && !a.copyJob.progress.IsFinished && a.env.Now() < a.copyJob.polledAt+copyJobLease {
+		return CopyProgress{}, errors.New("the agent is running the job of another command")
 	}
 	clusterMap := a.env.Store().Map()
 	if job.Map != clusterMap.ID() {
@@ -47,7 +58,7 @@ func (a *Agent) PollCopyJob(job CopyJob) (CopyProgress, error) {
 			}
 		}
 	}
-	running := &runningCopyJob{id: job.ID}
+	running := &runningCopyJob{id: job.ID, polledAt: a.env.Now()}
 	a.copyJob = running
 	a.env.Go(func() {
 		// No map names a new server yet, so it has not admitted this agent. A failure shows in the copy.
