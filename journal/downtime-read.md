@@ -25,8 +25,12 @@ A value above 128 KiB therefore costs a further round.
 With 20 of 60 server processes cut off, round trips of 10 ms and 3,000 records, `Get` returned 94.5% of the records within 1 s, and `GetLastKnown` 99.8%.
 That is one run of `go test . -run LastKnownCoverage -outage` on four busy cores. A read with three or four members takes the full 500 ms.
 
+An independent check found that a restored value had the time of its restore, so a value from an old backup looked recent. It now has no time, like a value that `settle` has copied during a recovery.
+The same check confirmed on real processes that release 0.7.0 reads and edits values with the new time, and shows their authors.
+
 ## What remains
 
+- The error gives only the number of members that have answered. Unlike that of `Get`, it does not say that the client's certificate may be revoked.
 - The FHIR API's header, and batch reads.
 - The gateway's encrypted copy, for a hospital whose own link is cut.
 - A restarted server refuses clients until it has caught up, which needs five members. After a power loss of the survivors, the read therefore fails too.

@@ -36,10 +36,36 @@ All tests are in `internal/harness/simulation`. `-vote-seeds N` lengthens the se
 - The liars of all ordinary seeds support every ballot, replay proposals and report the highest round. 2,500 new seeds with `--large-changes` signed 8,848 epochs without a violation.
 
 A map now costs three more round trips and two fsyncs on each voter. An agent sends each voter one request in 15 s.
-That interval was 10 s at first, which changed the schedule of `TestContendingEditsBesideFaultsBlockNoReads` and failed it. That test's limit holds in only 14 of 16 seeds without these requests, and in 13 with them.
+
+## A constant that was chosen to pass a test
+
+That interval was 10 s at first. `TestContendingEditsBesideFaultsBlockNoReads` failed with it, and passed with 15 s, which puts the first poll after the test's end.
+Choosing 15 s therefore hid a failure, as a change of the seed would. The test's limit held in only 14 of 16 other seeds without the polls.
+
+The polls were not the cause. The traces of four failing seeds each show a Store that some correct members refuse. Its version then blocks reads for up to 160 ms, until a later ballot decides the record.
+
+| Cause | Seeds | Now |
+|---|---|---|
+| The writer's first Prepare lacks q equal promises. It waits for the silent member, and repeats the Prepare about 70 ms later. Its turn's protection of 100 ms then ends just before the Store arrives, and the next writer preempts it. | 14, 33 | Fixed. A member restarts the protection once for a repeated Prepare with a minimum. |
+| One correct member has a higher or another writer's promise, so the liar is one of the writer's q promises. With the silent member, the Store then reaches only seven correct ones. | 9, 29 | Open, as the known issue `refused-store-delays-reads`. Two faults leave no spare member. |
+
+| Seeds 0 to 199 of that test | Above its limit of 1.25 | Worst read p99 over the network's limit |
+|---|---|---|
+| Before | 16 | 31.4 |
+| With the restarted protection | 3 (seeds 9, 29 and 199) | 4.2 |
+
+The test still runs only seed 0, so about one change of the schedule in 70 fails it.
 
 ## A bug that the first tests missed
 
 A command that loses the vote publishes the winner's map. The first version then took that map for the one it had planned for, so a losing `cluster apply` signed its own step on top, with the wrong previous groups.
 That step skipped a fence. The seeds missed it, because they tested the vote without commands, and competing commands only with lying voters, where nobody loses.
 It was found by reading. `TestApplyThatLosesTheVoteSignsNoStepOfItsOwn` and `TestCompetingChangesDoNotFork` now fail without the fix, and 250 seeds of the second pass with it.
+
+## An independent check
+
+A model-run tester upgraded eleven servers of release 0.7.0 one at a time, and killed `finish-upgrade` four times. It then ran `recover` and about 20 runs of `cluster apply` from two copies of the administrator's directory, with kills and wiped disks.
+The map never forked, and a client that edited and read one record saw no failure and no wrong value. Full disks, lying processes and concurrent runs of `settle` were not tried.
+
+- Two runs of `cluster apply` never reached the vote, because each one's poll canceled the other's copy job on the agent. An agent now keeps a job for 1 s after its last poll, and the other command makes its own copies.
+- A `finish-upgrade` that is killed after it has sent its map can leave every voter incomplete until the next map. Commands count such voters, so only [self-healing](self-healing.md#what-remains) would suffer.

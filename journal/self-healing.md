@@ -64,5 +64,6 @@ Before `init` and `finish-upgrade` set `AllowsAmendments`:
 4. An agent cannot sign the administrator's map. A command that is killed during its vote therefore stops the healing until the next command. `status` and an alert must show that.
 5. Limit the rate of the copies. A replacement has no copy ahead, and a returning server is filled from scratch.
 6. Add progress checks and negative controls to the seeds, and test that proposers ignore the proposal of a revoked agent.
+7. Make the voters complete when `finish-upgrade` is repeated after a kill. Agents cannot do that while all are incomplete.
 
 Evacuation from five survivors, leases and the gateway's downtime copy are not begun.
