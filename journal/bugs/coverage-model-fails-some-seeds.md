@@ -1,13 +1,14 @@
-# The model of coverage fails 6 of 1,000 seeds
+# The model of coverage failed 6 of 1,000 seeds
 
-- **ID:** coverage-seeds. **Status:** open. **Found by:** `TestNoSequenceOfExportsGivesAShortCompleteList -first-seed 1000 -seeds 1000`.
-- **Symptom:** A list reads as complete, and lacks an allergy that the model expects. None of these seeds is diagnosed, so each may be an error of the rule or of the model.
-  In the first two rows, the export may have no file of allergies, which import then cannot know to be among its types.
+- **ID:** coverage-seeds. **Status:** fixed. **Found by:** `TestNoSequenceOfExportsGivesAShortCompleteList -first-seed 1000 -seeds 1000`.
+- **Symptom:** A list read as complete, and lacked an allergy that the model expected. Three causes were in the rule, and one in the model.
 
-| Seeds | What their histories share |
-|---|---|
-| 1020, 1411, 1638 | A source without a stated request has exported only Patients, and then an increment with allergies. |
-| 1995 | An export with a filter and `--allow-gap` follows one without a filter. |
-| 1295, 1533 | An undo, or a late increment. |
+| Seeds | Cause | Correction |
+|---|---|---|
+| 1295 | The undo of a first run leaves the bindings that later runs use, with their revisions. The next undo took those bindings for ended, and so removed the verdict of all their lists. | An undo asks whether an export has followed the first revision that it reverts, and no longer whether one has followed the undone run. |
+| 1638 | The undo of a type's only export left an empty Bundle without a verdict beside the `Patient`. A record read served it. | A list of allergies, conditions or prescriptions that loses its last verdict is unknown while the patient is bound. |
+| 1533 | A late increment counted as exact, although the export before it had `_until` and had omitted a resource that changed later. | Such an increment needs a later export without `_until`. |
+| 1020, 1411, 1995 | The export had no file of allergies, and either no stated request, or `--complete` with `--allow-gap`. Import then does not count it as an export of that type, as the manual says, and the model did. | The model. |
 
-- **Attempts and test:** Seeds 1314, 1525 and 1975 pass since a type's first export needs a later one if it has `_until`. The seeds are the only test. Run one with `-first-seed N -seeds 1`.
+- **What failed:** Deleting the emptied list of seed 1638. The FHIR API takes an absent list that the `Patient` names for a lost one, and would refuse to create an allergy in it.
+- **Tests:** Seeds 1295 and 1533 run by default, and `undone_coverage_test.go` has the two undos.

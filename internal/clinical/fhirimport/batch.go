@@ -239,7 +239,8 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 		Source: b.source, Key: list.Key, Version: current.Version, Record: bulk.GetPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
 		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Snapshot: list.result.Snapshot, IsBlocked: list.isBlocked,
-		Coverage: b.selectCoverage(list), ListTypes: list.listTypes, IsDeparturePass: b.pass.isDeparture(), IsReassigned: b.bindings.isListReassigned(list.Key),
+		Coverage: b.selectCoverage(list), HasBoundPatient: list.HasPatient(),
+		ListTypes: list.listTypes, IsDeparturePass: b.pass.isDeparture(), IsReassigned: b.bindings.isListReassigned(list.Key),
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)

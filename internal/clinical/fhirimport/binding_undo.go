@@ -49,7 +49,8 @@ func (s *bindingStage) queueReturns(bindings bindingMap) (err error) {
 		for _, chartID := range reverted.ListHeldCharts() {
 			// An interrupted move can have released a chart that the stored binding still holds.
 			if chartID != binding.ChartID && !reverted.Equal(binding.State) {
-				request := chartRequest{Operation: operationReturn, ChartID: chartID, Verdict: verdict{Patient: patient}}
+				subject := verdict{Patient: patient, State: identity.State{Person: reverted.Person}}
+				request := chartRequest{Operation: operationReturn, ChartID: chartID, Verdict: subject}
 				err = cmp.Or(err, s.chartUpdates.Add(plan.GetShard(chartID), request))
 				if s.options.IsDryRun { // it stores no return, so revertBindings must apply it to its copy of the chart
 					err = cmp.Or(err, s.addRequest(request))

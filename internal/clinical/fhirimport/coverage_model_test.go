@@ -80,6 +80,14 @@ func (r modelRequest) hasType(resourceType string) bool {
 	return r.types == nil || slices.Contains(r.types, resourceType)
 }
 
+// showsAllergyType reports whether import must take the export with lines for one of allergies. Without such a line it
+// cannot if nobody states the request, and --allow-gap with --complete leaves out a type that _type does not name.
+func (r modelRequest) showsAllergyType(lines []string, isExported bool) bool {
+	isAllergy := func(line string) bool { return strings.Contains(line, allergyType) }
+	isHidden := (r.omitsRequest && !isExported) || (r.types == nil && r.allowsGap && r.sinceDay == 0 && isExported)
+	return r.hasType(allergyType) && (!isHidden || slices.ContainsFunc(lines, isAllergy))
+}
+
 func (r modelRequest) hasChange(day int) bool {
 	return day > r.sinceDay && day <= r.day && (r.untilDay == 0 || day <= r.untilDay)
 }
@@ -239,7 +247,8 @@ func (m *coverageModel) importRequest(server *trueServer, request modelRequest, 
 	m.history = append(m.history, fmt.Sprintf("%s %s: %+v: %.90v", server.name, result.RunID, request, err))
 	if err == nil {
 		finished := modelRun{patientIDs: slices.DeleteFunc(patientIDs, func(id int) bool { return !m.isBound(server, id) })}
-		if request.hasType(allergyType) && request.untilDay == 0 && request.patientIDs == nil && (request.sinceDay == 0 || !request.isUnusual) {
+		isExported := slices.ContainsFunc(slices.Collect(maps.Values(server.runs)), func(r modelRun) bool { return r.allergyDay != 0 })
+		if request.showsAllergyType(lines, isExported) && request.untilDay == 0 && request.patientIDs == nil && (request.sinceDay == 0 || !request.isUnusual) {
 			finished.allergyDay = request.day
 		}
 		server.runs[result.RunID] = finished
@@ -397,7 +406,11 @@ func runCoverageModel(t *testing.T, seed uint64) {
 func TestNoSequenceOfExportsGivesAShortCompleteList(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
+	seeds := []uint64{1295, 1533} // These have shown coverage-seeds.
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runCoverageModel(t, seed)

@@ -42,7 +42,7 @@ func (c *testCluster) checkError(next testImport, expected error) {
 	}
 }
 
-func TestPatientIsWrittenAtTheRestOfItsChart(t *testing.T) {
+func TestPatientIsWrittenAfterTheRestOfItsChart(t *testing.T) {
 	c := newMemoryCluster(t)
 	var lines, keys []string
 	for id := range 20 {

@@ -318,7 +318,7 @@ func (m *recoveryModel) runWithLateWrite(step func()) {
 	}
 }
 
-// failedSeeds have shown erasure-model-1 to erasure-model-4, late-emptied-list, repeated-undo,
+// failedSeeds have shown erasure-model-1 to erasure-model-4, late-emptied-list, repeated-undo, restored-swap,
 // revert-of-a-chart, revert-of-lost-version, unrecorded-stranger, unrepeated-patient and undo-beside-later-patient,
 // and run in addition to those of the flags.
 var failedSeeds = []uint64{
@@ -326,6 +326,7 @@ var failedSeeds = []uint64{
 	6102575, 6102771, 6102775, 6103049, 6104328, 6104435, 6104640, 6104694, 6104764, 6105003, 6107321, 6107385,
 	7101133, 7106452,
 	7200042, 7200072, 7200090, 7200384, 7200619, 7200765, 7200811, 7202503, 7207399, 7220033, 7222254,
+	33103992, 33105558, 33200941, 33204038, 33205097, 33206050, 33206981, 33304209, 33304274, 33305274,
 }
 
 // firstRevertSeed is the lowest seed whose model has a thief and reverts. The lower ones keep their sequences.

@@ -146,8 +146,21 @@ func (s *coverageStage) mayOmit(resourceType string, patient fhir.SourcePatient)
 
 // planVerdicts adds the verdicts of patient, who has state, to the lists of its charts. It requires importRun.mutex.
 func (s *coverageStage) planVerdicts(patient fhir.SourcePatient, state listcoverage.State, binding identity.State) (err error) {
+	for _, resourceType := range essentialTypes {
+		if !slices.Contains(s.types, resourceType) {
+			err = cmp.Or(err, s.plan.AddVerdict(patient, binding, resourceType, listcoverage.Verdict{}))
+		}
+	}
 	for _, resourceType := range s.types {
 		err = cmp.Or(err, s.plan.AddVerdict(patient, binding, resourceType, state.GetVerdict(s.periods, resourceType)))
+		// While a block keeps the patient's entries in a former chart, nothing shows whose list that chart has.
+		for _, chartID := range binding.FormerChartIDs {
+			former := identity.State{ChartID: chartID}
+			if s.source.IsUndo && binding.IsBlocked() { // The plan of an undo blocks no list.
+				former.ClaimedChartID = chartID
+			}
+			err = cmp.Or(err, s.plan.AddVerdict(patient, former, resourceType, listcoverage.Verdict{Status: listcoverage.Unknown}))
+		}
 	}
 	return err
 }
@@ -157,12 +170,13 @@ func (s *coverageStage) planVerdicts(patient fhir.SourcePatient, state listcover
 func (s *coverageStage) planUndoneVerdicts(bindings bindingMap) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasLaterExport := s.state.findLastExportRun() > s.state.findFirstRevertedRun()
+	lastExportRun := s.state.findLastExportRun()
 	for patient, binding := range bindings {
 		s.needsFinalPass = s.needsFinalPass || len(binding.Coverage) == 0 // Its conversion needs its rows.
 		reverted := binding
 		reverted.RevertRuns(s.state.isUndone, nil)
-		if hasLaterExport && reverted.ChartID != binding.ChartID {
+		// The first reverted revision may be that of an earlier undo, which has left the binding.
+		if reverted.ChartID != binding.ChartID && lastExportRun > binding.History[len(reverted.History)].RunNumber {
 			s.needsFinalPass = true
 			err = cmp.Or(err, s.planVerdicts(patient, listcoverage.State{}, binding.State))
 		}

@@ -66,7 +66,7 @@ func (c chartPlan) checkPersons(ctx context.Context) (removal *step, err error) 
 	patient, final, err := c.checkPatientStep(ctx, current)
 	for _, list := range c.steps {
 		if err == nil && list != patient && list.isWriteDue() && list.restoresEntries && chart.HasEntries(final) {
-			err = c.checkListPerson(ctx, list, final)
+			err = c.checkListPerson(ctx, list, final, patient != nil && patient.Outcome == OutcomeConflict)
 		}
 	}
 	if err != nil || patient == nil || !patient.isWriteDue() || len(c.steps) == 1 {
@@ -139,8 +139,8 @@ func (c chartPlan) checkVacatedLists(ctx context.Context, patient *step, target 
 }
 
 // checkListPerson makes list a conflict unless final, a value of the chart's Patient, agrees with the last person
-// that the chart had before the client changed that list.
-func (c chartPlan) checkListPerson(ctx context.Context, list *step, final []byte) error {
+// that the chart had before the client changed that list. If mayBeForged, the chart must have had such a person.
+func (c chartPlan) checkListPerson(ctx context.Context, list *step, final []byte, mayBeForged bool) error {
 	id := c.store.GetRecordID(chart.FormatPatientKey(c.chartID))
 	found, err := c.store.ReadHistoryByID(ctx, id, records.HistoryRequest{Limit: records.MaxHistoryLimit})
 	if err != nil && !errors.Is(err, records.ErrIncomplete) {
@@ -173,6 +173,8 @@ func (c chartPlan) checkListPerson(ctx context.Context, list *step, final []byte
 	}
 	if lacksVersion {
 		list.setConflict("the archives lack the Patient that the chart had before the change")
+	} else if mayBeForged {
+		list.setConflict("the chart's Patient is a conflict, and the chart had none before the change")
 	}
 	return nil
 }

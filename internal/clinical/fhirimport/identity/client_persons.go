@@ -3,10 +3,13 @@ package identity
 import "slices"
 
 // HasClientStranger reports whether a client has stored a person in record that contradicts the member with id, and no
-// operator has accepted it. A member without a person stands for each person that is bound to the chart.
-func (c *Chart) HasClientStranger(id MemberID, record PatientRecord) bool {
-	if person := c.findMember(id).Person; id.Patient != 0 && person != nil && !person.isZero() {
-		return c.hasStranger(*person, c.listClientPersons(record), nil)
+// operator has accepted it. bindingPerson, which may be nil, stands for the person of a member that Return has left
+// unidentified. A member without either stands for each person that is bound to the chart.
+func (c *Chart) HasClientStranger(id MemberID, bindingPerson *Person, record PatientRecord) bool {
+	for _, person := range []*Person{c.findMember(id).Person, bindingPerson} {
+		if id.Patient != 0 && person != nil && !person.isZero() {
+			return c.hasStranger(*person, c.listClientPersons(record), nil)
+		}
 	}
 	return c.hasStrangerToBoundPersons(id, record)
 }

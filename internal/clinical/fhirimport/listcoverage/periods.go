@@ -87,6 +87,10 @@ func (p Period) extend(next Period) Period {
 	case next.Filter != p.Filter && next.Filter != "": // The older export may have removed what it does not select.
 		p.Filter = OpaqueFilter
 	}
+	// A late export does not add the earlier changes that an export with _until has omitted.
+	if next.Since > p.ExactUntil && next.ExactUntil != 0 && next.ExactUntil <= p.Until {
+		p.RequiredUntil = max(p.RequiredUntil, p.Until+1)
+	}
 	p.Until = max(p.Until, next.Until)
 	p.ExactUntil = max(p.ExactUntil, next.ExactUntil)
 	p.RequiredUntil = max(p.RequiredUntil, next.RequiredUntil)

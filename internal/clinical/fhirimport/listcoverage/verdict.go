@@ -52,12 +52,14 @@ func (s State) GetVerdict(periods Periods, resourceType string) Verdict {
 type List struct {
 	Stored       Verdict // that the list's record has
 	HasResources bool
+	NeedsVerdict bool // a patient of the source is in the chart, and no other source is known to cover the list
 	IsBlocked    bool // the source may not change the chart, so it can only withdraw coverage
 }
 
 // SelectVerdict returns what the list's record must have, if its patients have verdict.
 func (l List) SelectVerdict(verdict Verdict) Verdict {
-	if verdict.Status == None && l.HasResources {
+	// Without a verdict, the record that an undo has emptied would state that the patient has no such resources.
+	if verdict.Status == None && (l.HasResources || (l.NeedsVerdict && l.Stored.Status != None)) {
 		verdict = Verdict{Status: Unknown}
 	}
 	if l.IsBlocked && (!verdict.IsShort() || verdict.Status < l.Stored.Status) {

@@ -13,6 +13,11 @@ func (m *merger) selectCoverage() (verdict listcoverage.Verdict, isFound bool) {
 		return verdict, false
 	}
 	list := listcoverage.List{Stored: m.Ledger.Coverage, HasResources: m.result.Ledger.HasResources(), IsBlocked: m.IsBlocked}
+	if m.HasBoundPatient && m.Coverage.Status == listcoverage.None {
+		otherSources := provenance.Decode(m.Record)
+		otherSources.SetCoverage(m.Name, provenance.Coverage{})
+		list.NeedsVerdict = !otherSources.IsCovered()
+	}
 	verdict = list.SelectVerdict(*m.Coverage)
 	// A restored ledger may lack the run that has ended the coverage, or has added resources.
 	isUnconfirmed := m.AwaitsRepeatedImports && m.Complete.Sequence == 0 && !m.provenance.HasCoverage(m.Name)

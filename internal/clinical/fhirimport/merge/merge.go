@@ -89,6 +89,8 @@ type Input struct {
 	Now      int64 // Unix microseconds
 	// Coverage is the verdict of the list's patients after the command, or nil if the merge does not change that.
 	Coverage *listcoverage.Verdict
+	// HasBoundPatient means that Coverage is the verdict of at least one patient, even if its Status is None.
+	HasBoundPatient bool
 	// ListTypes are added to the record, a chart's Patient, if it needs a write.
 	ListTypes envelope.ListTypes
 	// IsDeparturePass means that the merge only removes the entries of patients that leave the chart.

@@ -77,11 +77,15 @@ func (p *Plan) addCoverage(list *List, value []byte) {
 		list.ledger.Stored, list.ledger.HasResources = verdict, kind == ofLedgerWithResources
 	case isBlocked && kind&ofBoundPatient != 0, !isBlocked && kind&ofClaimingPatient != 0:
 		list.Coverage = list.Coverage.Combine(verdict)
+		list.ledger.NeedsVerdict = true
 	}
 }
 
 // GetVerdict returns the list's verdict after the import, unless a change adds its first resource or removes its last.
 func (l List) GetVerdict() listcoverage.Verdict { return l.ledger.SelectVerdict(l.Coverage) }
+
+// HasPatient reports whether AddVerdict has added the verdict of one of the chart's patients.
+func (l List) HasPatient() bool { return l.ledger.NeedsVerdict }
 
 // NeedsMerge reports whether the list has a change, a visit or a new verdict.
 func (l List) NeedsMerge() bool { return l.HasItems || l.GetVerdict() != l.ledger.Stored }
