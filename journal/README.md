@@ -73,6 +73,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Compaction that stays within its reserve](compaction-reserve.md)
 - [Reads from a slow disk, and when a disk counts as failed](slow-disks.md)
 - [The cost of a request in the replica](replica-executor.md)
+- [The main job after the first changes of 0.8.0](main-job-0.8-first-runs.md)
 - [Lost blocks, replaced files and full disks](storage-faults.md)
 - [Activating a new cluster, and repeating an operator's steps](activation.md)
 - [Daemons and their environment](daemon-environment.md)
