@@ -14,8 +14,11 @@ from urllib.parse import quote, urlencode
 
 from records import Gateway, GatewayError
 
+# These refusals can last. A row with one has no value, and must be shown as unavailable, never as an empty list.
+REFUSAL_CODES: tuple[str, ...] = ("incomplete_list", "chart_closed")
+
 SCHEMA: str = """
-CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB, refusal TEXT);
 CREATE TABLE IF NOT EXISTS position (patient_ids TEXT NOT NULL, cursor TEXT NOT NULL);
 """
 
@@ -25,31 +28,33 @@ def fetch_page(gateway: Gateway, patient_ids: list[str], cursor: str | None) -> 
     return gateway.get_json("/v1/changes?" + urlencode(parameters, doseq=True))
 
 
-def list_chart_keys(gateway: Gateway, patient_id: str) -> list[str]:
-    try:
-        chart = gateway.get_json("/v1/charts/" + quote(patient_id, safe=""))
-    except GatewayError as error:
-        if error.code == "not_found":
-            return []
-        raise
-    if not chart["complete"]:
-        raise OSError(f"the listing of chart {patient_id} is incomplete")
-    return [record["key"] for record in chart["records"]]
+def save_refusal(database: sqlite3.Connection, key: str, error: GatewayError) -> None:
+    """Any other error raises, so that an outage does not look like a deleted record."""
+    if error.code not in REFUSAL_CODES:
+        raise error
+    database.execute("INSERT INTO records VALUES (?, NULL, ?)", (key, error.code))
 
 
 def copy_records(gateway: Gateway, database: sqlite3.Connection, keys: list[str]) -> None:
-    """An outage or an incomplete list raises, so that neither looks like a deleted record."""
     for key in keys:
-        record = gateway.get_record(key)
         database.execute("DELETE FROM records WHERE key = ?", (key,))
-        if record is not None:
-            database.execute("INSERT INTO records VALUES (?, ?)", (key, record.body))
+        try:
+            if record := gateway.get_record(key):
+                database.execute("INSERT INTO records VALUES (?, ?, NULL)", (key, record.body))
+        except GatewayError as error:
+            save_refusal(database, key, error)
 
 
-def copy_charts(gateway: Gateway, database: sqlite3.Connection, patient_ids: list[str]) -> None:
-    database.execute("DELETE FROM records")
-    for patient_id in patient_ids:
-        copy_records(gateway, database, list_chart_keys(gateway, patient_id))
+def copy_chart(gateway: Gateway, database: sqlite3.Connection, patient_id: str) -> None:
+    try:
+        chart = gateway.get_json("/v1/charts/" + quote(patient_id, safe=""))
+    except GatewayError as error:
+        if error.code != "not_found":
+            save_refusal(database, f"Patient/{patient_id}/Patient", error)
+        return
+    if not chart["complete"]:
+        raise OSError(f"the listing of chart {patient_id} is incomplete")
+    copy_records(gateway, database, [record["key"] for record in chart["records"]])
 
 
 def apply_next_page(gateway: Gateway, database: sqlite3.Connection, patient_ids: list[str]) -> dict[str, Any]:
@@ -66,7 +71,9 @@ def apply_next_page(gateway: Gateway, database: sqlite3.Connection, patient_ids:
         page = fetch_page(gateway, patient_ids, cursor)
     with database:
         if cursor is None or not page["complete"]:
-            copy_charts(gateway, database, patient_ids)
+            database.execute("DELETE FROM records")
+            for patient_id in set(patient_ids):
+                copy_chart(gateway, database, patient_id)
         else:
             copy_records(gateway, database, page["keys"])
         database.execute("DELETE FROM position")
@@ -83,8 +90,8 @@ def main() -> None:
     database.executescript(SCHEMA)
     while (page := apply_next_page(gateway, database, patient_ids))["more"]:
         pass
-    for key, value_bytes in database.execute("SELECT key, length(value) FROM records ORDER BY key"):
-        print(key, value_bytes, "bytes")
+    for key, value_bytes, refusal in database.execute("SELECT key, length(value), refusal FROM records ORDER BY key"):
+        print(key, refusal or f"{value_bytes} bytes")
     print("complete until", page.get("complete_until", "an unknown time"))
 
 

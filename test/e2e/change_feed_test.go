@@ -202,6 +202,17 @@ func TestChangeFeedThroughTheCommandAndTheExample(t *testing.T) {
 		return slices.Contains(erasedKeys, "large") && slices.Contains(erasedKeys, "Patient/70/Condition")
 	})
 
+	// A lasting refusal must neither stop the copy nor leave the withheld value in it.
+	if lookupErr == nil {
+		commandLine{t, f.cluster.AdminConfigPath()}.requireExit(0, "close-chart", "7", "--yes")
+		waitUntil(t, "the copy has the closure, and no value", func() bool {
+			output := runMirror()
+			return strings.Contains(output, " chart_closed\n") && !strings.Contains(output, " bytes\n")
+		})
+		requireNoError(t, os.Remove(filepath.Join(directory, "copy.db")))
+		requireSubstrings(t, runMirror(), "Patient/7/Patient chart_closed")
+	}
+
 	for _, text := range []string{"", "damaged"} {
 		requireNoError(t, os.WriteFile(allArguments[2], []byte(text), 0o600))
 		requireSubstrings(t, cli.requireExit(1, allArguments...).stderr, "cursor is not one of this cluster")
