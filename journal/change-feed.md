@@ -34,3 +34,10 @@ A selection has at most 1,000 charts. A hospital with more needs several cursors
 An archive read its log from the later of the cursor's position and the cursor's time. If the servers' clocks were set back while few records changed, the next blocks got positions before that time, and the feed skipped them without a gap.
 It did the same after the loss of an archive that had measured a step forward before the others.
 Positions now follow every time that the archive has had, also across a restart, and a valid position counts alone. `TestFeedMissesNoWriteAfterAStepOfTheServersClocks` and `TestFeedMissesNoWriteOfAnArchiveThatIsBehindALostOne` fail on the earlier code.
+
+## A host that lists too few archives got no gap
+
+A period without coverage became a gap only once a covered one followed it. For a host that listed two of four archives, none ever did: its feed lacked 358 of 2,050 writes, and every page said `complete`.
+Only `complete_until` showed it, which the command prints only with `--json`.
+Each page now names the ranges that its archive follows. If no answering archive follows a selected range, the period is a gap once it is three minutes long.
+A limit on the age alone would also give a gap to an hourly consumer that meets an archive's first seconds. An immediate gap would make each poll a full copy.

@@ -17,6 +17,10 @@ import (
 // changeLogTimeout is how long a call waits for the other archives once some have advanced the cursor.
 const changeLogTimeout = time.Second
 
+// missingArchiveTimeout is how long the cursor's time stands still for a range that no answering archive follows.
+// The others take over from a lost archive after that time, but never from one that the caller does not list or reach.
+const missingArchiveTimeout = 3 * time.Minute
+
 // ChangeBatch is the result of one step of the change feed.
 type ChangeBatch struct {
 	Records []wire.RecordID // ascending and distinct
@@ -109,7 +113,7 @@ func MergeChangePages(cursor ChangeCursor, pages map[string]ChangePage, failure 
 		}
 	}
 	var times []time.Time
-	isExpired := failure == nil
+	isExpired, unfollowed := failure == nil, ranges
 	for agentID, page := range pages {
 		for id := range slices.Chunk(page.RecordIDs, len(wire.RecordID{})) {
 			if len(id) != len(wire.RecordID{}) {
@@ -121,14 +125,15 @@ func MergeChangePages(cursor ChangeCursor, pages map[string]ChangePage, failure 
 		batch.Next.RecoveredEpoch = max(batch.Next.RecoveredEpoch, page.RecoveredEpoch)
 		batch.HasMore = batch.HasMore || page.HasMore
 		times = append(times, page.Time)
+		unfollowed = unfollowed.Subtract(page.FollowedRanges)
 		isExpired = isExpired && page.Time.Sub(cursor.Since) > page.Retention
 	}
 	slices.SortFunc(batch.Records, wire.RecordID.Compare)
 	batch.Records = slices.Compact(batch.Records)
-	now := slices.MaxFunc(times, time.Time.Compare)
+	earliest, now := slices.MinFunc(times, time.Time.Compare), slices.MaxFunc(times, time.Time.Compare)
 	switch {
 	case cursor.Since.IsZero():
-		batch.Next.Since = slices.MinFunc(times, time.Time.Compare)
+		batch.Next.Since = earliest
 		return batch, nil
 	case cursor.Since.After(now.Add(maxClockDifference)):
 		return ChangeBatch{}, fmt.Errorf("%w: its time %v is after the archives' time %v", ErrInvalidCursor, cursor.Since, now)
@@ -136,6 +141,10 @@ func MergeChangePages(cursor ChangeCursor, pages map[string]ChangePage, failure 
 		return ChangeBatch{}, fmt.Errorf("%w: its time is %v", ErrCursorExpired, cursor.Since)
 	}
 	batch.Gaps, batch.Next.Since = findChangeGaps(cursor.Since, pages, ranges)
+	if !unfollowed.IsEmpty() && earliest.Sub(batch.Next.Since) > missingArchiveTimeout {
+		batch.Gaps = append(batch.Gaps, Interval{batch.Next.Since, earliest})
+		batch.Next.Since = earliest
+	}
 	if batch.Next.RecoveredEpoch > cursor.RecoveredEpoch { // Records can return to earlier versions without a write.
 		batch.Gaps = []Interval{{cursor.Since, now}}
 	}

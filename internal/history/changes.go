@@ -2,6 +2,8 @@ package history
 
 import (
 	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // ChangesPath answers a ChangeQuery with a ChangePage.
@@ -32,6 +34,8 @@ type ChangePage struct {
 	OldestTime time.Time       `json:"oldest_time,omitzero"`
 	Time       time.Time       `json:"time"` // of the answer
 	Retention  time.Duration   `json:"retention"`
+	// FollowedRanges are those whose coverage the archive may still extend.
+	FollowedRanges wire.RecordRanges `json:"followed_ranges"`
 	// RecoveredEpoch is that of the archive's map.
 	RecoveredEpoch uint64 `json:"recovered_epoch,omitempty"`
 }

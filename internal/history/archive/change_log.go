@@ -181,5 +181,6 @@ func (a *Archive) ListChanges(_ context.Context, query history.ChangeQuery) (his
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	page.OldestTime = a.coverage.since
+	page.FollowedRanges = a.coverage.getFollowedRanges()
 	return page, err
 }

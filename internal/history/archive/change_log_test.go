@@ -22,6 +22,7 @@ type feedConsumer struct {
 	returnedAt    map[wire.RecordID]time.Time
 	returnedCount int
 	gaps          []history.Interval
+	unlisted      []wire.ArchiveName // are never asked
 }
 
 func (s *steppedArchives) newConsumer() *feedConsumer {
@@ -33,6 +34,9 @@ func (s *steppedArchives) newConsumer() *feedConsumer {
 func (c *feedConsumer) readPage() (err error) {
 	pages := map[string]history.ChangePage{}
 	for name, a := range c.running {
+		if slices.Contains(c.unlisted, name) {
+			continue
+		}
 		pages[name.ID], err = a.ListChanges(c.Context(), history.ChangeQuery{Since: c.cursor.Since, LogPosition: c.cursor.Positions[name.ID], Limit: 4})
 		c.check(err)
 	}
@@ -225,4 +229,32 @@ func TestFeedMissesNoWriteOfAnArchiveThatIsBehindALostOne(t *testing.T) {
 			s.Errorf("the feed has returned %d of %d records, with the gaps %v", len(consumer.returnedAt), len(writes), consumer.gaps)
 		}
 	})
+}
+
+func TestFeedReportsAGapForRecordsWhoseArchivesAreNotListed(t *testing.T) {
+	for _, unlistedCount := range []int{1, 2} {
+		runInVirtualTime(t, func(s *steppedArchives) {
+			names := listArchiveNames(4, 4)
+			for _, name := range names {
+				s.startArchive(namedNetwork{name: name}, s.TempDir())
+			}
+			s.advance(handoverDelay+3*discoveryInterval, nil)
+			consumer := s.newConsumer()
+			consumer.unlisted = names[:unlistedCount]
+			var writes []timedWrite
+			s.advance(20*time.Second, s.newDistinctWriter(&writes))
+			endedAt := time.Now()
+			for range 10 {
+				s.advance(20*time.Second, nil)
+				for range len(writes) {
+					s.check(consumer.readPage())
+				}
+			}
+			consumer.checkWrites(writes)
+			if expected := unlistedCount - 1; len(consumer.gaps) != expected || consumer.cursor.Since.Before(endedAt) {
+				s.Errorf("without %d archives, the feed is at %v with the gaps %v; expected %d gaps, and a time after %v",
+					unlistedCount, consumer.cursor.Since, consumer.gaps, expected, endedAt)
+			}
+		})
+	}
 }
