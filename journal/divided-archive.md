@@ -86,7 +86,7 @@ Blocks of reads for each flush would be smaller, but an audit would then scan a 
 
 ## What remains
 
-- A new archive must be added to `repair_agents` on every host. A host that lacks it sees gaps.
+- A new archive must be added to `repair_agents` on every host. A host that lacks both archives of a record sees gaps.
 - A read during an archive's restart still gets the time of the restart, because a journal has no time for reads.
 - An archive that needs over 20 s to catch up after a restart reports a gap although it has lost nothing, because its votes expire by the clock. They should expire by the journals' progress.
 - No run had eight archives on their own machines, or the real transport at 100,000 operations a second.

@@ -246,7 +246,7 @@ func TestFeedReportsAGapForRecordsWhoseArchivesAreNotListed(t *testing.T) {
 			endedAt := time.Now()
 			for range 10 {
 				s.advance(20*time.Second, nil)
-				for range len(writes) {
+				for range writes { // Each page has few records.
 					s.check(consumer.readPage())
 				}
 			}
