@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/clinical/closure"
+	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/config"
 )
 
@@ -40,11 +41,15 @@ func runCloseChart(command *cobra.Command, flags bulkFlags, patientID string, is
 		return err
 	}
 	defer connection.Close()
-	run, action := closure.FindKeys, "would close"
+	var keys []string
+	action := "would close"
 	if isConfirmed {
-		run, action = closure.CloseChart, "closed"
+		action = "closed"
+		log := closure.NewLog(erasure.GetLogPath(configuration), connection.ClusterID)
+		keys, err = closure.CloseChart(command.Context(), connection, flags.options, log, patientID)
+	} else {
+		keys, err = closure.FindKeys(command.Context(), connection, flags.options, patientID)
 	}
-	keys, err := run(command.Context(), connection, flags.options, patientID)
 	if err != nil {
 		return err
 	}

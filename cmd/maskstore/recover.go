@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/admin/survivors"
 	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/closure"
 	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/cluster/distribution"
 )
@@ -90,7 +91,7 @@ func runRecover(a *administration, options recovery.RecoverOptions, isJSON bool)
 	return explainRecoveryError(summary, err)
 }
 
-// resumeWithoutErasedValues repeats the erasures while clients are still refused. A client could otherwise
+// resumeWithoutErasedValues repeats the erasures and closures while clients are still refused. A client could otherwise
 // read or edit a returned value, and its new value would have a lower version than the lost tombstone.
 func resumeWithoutErasedValues(a *administration, publish recovery.Publisher) error {
 	suspended := a.Store().Map()
@@ -98,7 +99,11 @@ func resumeWithoutErasedValues(a *administration, publish recovery.Publisher) er
 		return nil
 	}
 	err := runWithEraser(a.command, bulk.Options{}, func(eraser *erasure.Eraser) error {
-		return eraser.RepeatBeforeResumption(a.command.Context())
+		if err := eraser.RepeatBeforeResumption(a.command.Context()); err != nil {
+			return err
+		}
+		log := closure.NewLog(eraser.LogPath, eraser.ClusterID)
+		return closure.RepeatClosures(a.command.Context(), eraser.Cluster, eraser.Options, log)
 	})
 	if err != nil {
 		return fmt.Errorf("the partitions stay suspended: %w", err)

@@ -10,6 +10,8 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/clinical/bulk"
+	"pickett.example/maskstore/internal/clinical/closure"
+	"pickett.example/maskstore/internal/clinical/erasure"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/repair/daemon"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -100,8 +102,26 @@ func (s *suspension) resumePartitions(ctx context.Context, suspended *cluster.Ma
 		return fmt.Errorf(`the restore has finished, but %d partitions stay suspended until "maskstore recover --accept-data-loss": %w`,
 			suspended.Recovery.CountSuspendedPartitions(), err)
 	}
+	if err := s.repeatClosures(ctx, suspended.ClusterID); err != nil {
+		return fmt.Errorf("the restore has finished, but the partitions stay suspended: %w", err)
+	}
 	s.connection.RunTask(func() { err = recovery.ResumePartitions(suspended, s.newPublisher(ctx)) })
 	return err
+}
+
+// repeatClosures closes the charts that this cluster, or that of the backup, has closed since the backup.
+func (s *suspension) repeatClosures(ctx context.Context, clusterID string) error {
+	c, err := s.Connect(ctx, s.Options.Options)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	logPath := erasure.GetLogPath(s.Configuration)
+	var foreign []closure.Log
+	if sourceID := s.source.Summary.ClusterID; sourceID != clusterID {
+		foreign = append(foreign, closure.NewLog(cmp.Or(s.sourceLogPath, logPath), sourceID))
+	}
+	return closure.RepeatClosures(ctx, c.Cluster, s.Options.Options, closure.NewLog(logPath, clusterID), foreign...)
 }
 
 func (s *suspension) checkReturnedDisks() (err error) {

@@ -47,18 +47,34 @@ func FindKeys(ctx context.Context, c *bulk.Cluster, options bulk.Options, patien
 
 // CloseChart closes the records of FindKeys, which it returns, and every other list that the chart can have.
 // After an error, call it again.
-func CloseChart(ctx context.Context, c *bulk.Cluster, options bulk.Options, patientID string) ([]string, error) {
+func CloseChart(ctx context.Context, c *bulk.Cluster, options bulk.Options, log Log, patientID string) ([]string, error) {
 	foundKeys, err := FindKeys(ctx, c, options, patientID)
 	if err != nil {
 		return nil, err
 	}
-	listKeys, _ := chart.ListKeys(patientID) // FindKeys has checked the ID.
-	keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(foundKeys, listKeys))))
+	entry := logEntry{Format: logFormat, PatientID: patientID, Keys: foundKeys}
+	if err := log.saveEntry(entry); err != nil {
+		return nil, err
+	}
+	return foundKeys, closeRecords(ctx, c, options, entry, false)
+}
+
+// closeRecords skips a record that does not decrypt if isRepetition, so that no such record prolongs a suspension.
+func closeRecords(ctx context.Context, c *bulk.Cluster, options bulk.Options, entry logEntry, isRepetition bool) error {
+	listKeys, err := chart.ListKeys(entry.PatientID)
+	if err != nil {
+		return err
+	}
+	keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(entry.Keys, listKeys))))
 	var estimate bulk.SizeEstimate
-	return foundKeys, bulk.RunTasks(ctx, options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
+	return bulk.RunTasks(ctx, options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
 		for index := 0; err == nil && index < len(keys); index++ {
 			err = submit(bulk.Task{ValueBytes: estimate.GetBytes(), Run: func(ctx context.Context) error {
-				return bulk.DescribeRecordError(keys[index], closeRecord(ctx, c, keys[index], &estimate))
+				err := closeRecord(ctx, c, keys[index], &estimate)
+				if isRepetition && errors.Is(err, records.ErrUndecryptable) {
+					return nil
+				}
+				return bulk.DescribeRecordError(keys[index], err)
 			}})
 		}
 		return err
