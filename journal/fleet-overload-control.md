@@ -89,6 +89,23 @@ Those runs showed that a socket can overflow before its wait reaches 200 ms, so 
 
 In the simulator, after the first 4 s of a surge, 132% of the capacity succeeds at twice the load and 110% at five times, because the redundant requests are shed. The read p99 is 105 and 121 ms, and refusals take 250 ms.
 
+### An independent test
+
+These are single runs with real processes, on six cores of a machine with a load average of 75 to 130. Every history was linearizable. The first five rows had ten servers, 200 clients and 300 calls/s.
+
+| Fault | Result |
+|---|---|
+| Two servers, patched for the run, refuse every request. A fifth of the clients use only TLS. | No call failed. |
+| All servers, also patched, refuse requests at random and execute them anyway. | 512 reads and 129 writes were unavailable, and none of those writes had an effect. |
+| Six pauses of all or four servers, of 0.1 to 3 s | No call failed. The clients dialed 748 times. |
+| Six pauses of every process, of 0.1 to 3 s | No call failed, and no client dialed. |
+| UDP to all servers is blocked. | No call failed. The write p99 was 2.6 s. |
+| UDP to three servers is blocked (40 clients, 60 calls/s). | **304 writes failed, over 38 s** (partial-firewall). Release 0.7.0 failed none. |
+| 1,500 clients offer 3,000 calls/s for 20 s to twelve servers on one core. | After the onset, 1,459 succeeded a second, with a read p99 of 195 ms, and refusals took 344 ms. In the first 4 s those p99s were **6.9 s and 4.6 s** (surge-onset). All was normal 3 s afterwards. |
+| The same with 7,400 calls/s | **276 succeeded a second**, with p99s of 10 s (overload-collapse). The load's dispatch lag had a p99 of 1.5 s. All was normal 3 s afterwards. `status` always succeeded within 2 s, and the agent named no suspect. |
+
+[The second reader's verdicts](changed-fault-tests/overload.md) have further figures for link-overload and upgrade-overload.
+
 ## What remains
 
 - A server cannot tell an agent's handshake from a workstation's, so it exempts the addresses that it has seen. A restarted server knows none.

@@ -47,15 +47,14 @@ func (s *fleetScript) expectControlledSurge(f surgeFigures, minGoodput, minEditS
 	s.expectAtMost("the p99 of the admitted reads", f.during.readP99, maxReadSeconds)
 	s.expectAtMost("the p99 of the time until a refusal", f.during.failureP99, 1)
 	s.expectAtMost("the packets of a call over the healthy ones", f.during.packetsPerCall/f.before.packetsPerCall, 1.3)
-	s.expectRecovery(f)
+	s.expectRecovery(f, 2*f.before.readP99)
 }
 
-func (s *fleetScript) expectRecovery(f surgeFigures) {
+func (s *fleetScript) expectRecovery(f surgeFigures, maxReadSeconds float64) {
 	s.t.Helper()
 	s.expectAtMost("the dials of a call", f.during.dialsPerCall, 0.001)
 	s.expectAtMost("the share of failed calls afterwards", f.after.failedShare, 0)
-	// The healthy p99 is 25 to 30 ms. That of one second is nearly its slowest read.
-	s.expectAtMost("the read p99 afterwards", f.after.readP99, 0.1)
+	s.expectAtMost("the read p99 afterwards", f.after.readP99, maxReadSeconds)
 }
 
 func TestFleetKeepsItsGoodputInASurge(t *testing.T) {
@@ -120,8 +119,7 @@ func TestStallsOfAWholeHostFailNoCall(t *testing.T) {
 func TestFleetRecoversFromOverloadedLinks(t *testing.T) {
 	const timePerByte = 2800 * time.Nanosecond // It carries fleetCapacity.
 	// The signals of a link are late and coarse, so these servers lose much of their goodput. See the known issue link-overload.
-	const minGoodput = 0.2
-	for _, queueTime := range []time.Duration{30 * time.Millisecond, 2 * time.Second} {
+	for queueTime, minGoodput := range map[time.Duration]float64{30 * time.Millisecond: 0.35, 2 * time.Second: 0.2} {
 		t.Run(fmt.Sprint(queueTime), func(t *testing.T) {
 			t.Parallel()
 			s := newFleetScript(t, fleetTopology)
@@ -130,7 +128,7 @@ func TestFleetRecoversFromOverloadedLinks(t *testing.T) {
 			}
 			f := s.runSurge(2)
 			s.expectAtMost("the share of the capacity that is lost", 1-f.during.successesPerSecond/fleetCapacity, 1-minGoodput)
-			s.expectRecovery(f)
+			s.expectRecovery(f, 0.1) // The healthy p99 is 30 ms.
 		})
 	}
 }
@@ -144,7 +142,7 @@ func TestFleetKeepsReadingBesideOverloadedDisks(t *testing.T) {
 	f := s.runSurge(3)
 	s.expectAtMost("the share of failed calls", f.during.failedShare, 0.75*fleetEditShare)
 	s.expectAtMost("the read p99 over the healthy one", f.during.readP99/f.before.readP99, 2)
-	s.expectRecovery(f)
+	s.expectRecovery(f, 2*f.before.readP99)
 }
 
 func TestFleetSparesTheServersBesideSilentSites(t *testing.T) {

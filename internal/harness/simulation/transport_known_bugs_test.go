@@ -33,6 +33,15 @@ func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
 	})
 }
 
+func TestRunningClientFindsAPartialFirewallWithinTheDeadline(t *testing.T) {
+	knownbug.ExpectFailure(t, "partial-firewall", "the write's duration .* expected at most", func(t *testing.T) {
+		runScripts(t, groupTopology, func(s *loadScript) {
+			s.blockDatagrams(s.servers[:3]...)
+			s.expectAtMost("the write's duration", s.measureWrite(0), 8)
+		})
+	})
+}
+
 func TestLargeReadMeetsItsDeadlineBesideSmallerReads(t *testing.T) {
 	knownbug.ExpectFailure(t, "transport-lead-4", "the large read did not succeed", func(t *testing.T) {
 		s := newWorkstationScript(t, groupTopology)
