@@ -88,6 +88,13 @@ A copy of the first request returned its first ETag in each minute up to 906 s, 
 `TestNoCopyAppliesTwiceWithinTheRetention` runs the proposer, the members' samples and their chunk indexes over an ideal register, with 150 events in each seed. 200,000 new seeds passed, from 1,000,000 on. They stored 4.4 million chunks, and 1.6 million copies applied again after their 15 minutes.
 Each of five flaws fails 18 to 30 of 30 seeds. The simulator with `--small-tables` covers chunks under the real protocol, but its seeds end before a request can expire.
 
+## Independent test
+
+A model-run tester appended unique elements with request IDs to one record through three gateways, repeated old and recent requests, and checked the final list, the ETags and the order.
+Four runs had 118,000 requests beside liars, kills, pauses, empty, old and corrupt disks, key rotations and replaced servers. Others crossed an upgrade from 0.7.0, recoveries, `settle`, restores and the expiry of chunks.
+No request applied twice, and none was lost or falsely refused. No run had packet loss or network delay.
+The test found [a loss in `settle`](bugs/settle-takes-a-record-for-a-chunks-neighbor.md), [refusals after a recovery](bugs/lost-chunks-refuse-new-requests.md), and that a restored ID hid its result in an earlier chunk, which is fixed.
+
 ## What remains
 
 - The Store of a chunk could leave the turn, if members reported that they have it.
