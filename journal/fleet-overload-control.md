@@ -89,6 +89,10 @@ Those runs showed that a socket can overflow before its wait reaches 200 ms, so 
 
 In the simulator, after the first 4 s of a surge, 132% of the capacity succeeds at twice the load and 110% at five times, because the redundant requests are shed. The read p99 is 105 and 121 ms, and refusals take 250 ms.
 
+[Three later runs on 32 idle cores](main-job-0.8-first-runs.md#overload) show that **the design fails with 25,000 workstations**, also with unsaturated load processes.
+Of an uncalibrated peak of 2,500 calls/s, 47 to 55% succeeded at twice the load, and 1 to 3% at five times. The cause is not traced (overload-collapse).
+With 3,000 workstations, latency was normal 1 s after the surge in all three runs.
+
 ### An independent test
 
 These are single runs with real processes, on six cores of a machine with a load average of 75 to 130. Every history was linearizable. The first five rows had ten servers, 200 clients and 300 calls/s.
