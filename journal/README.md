@@ -224,6 +224,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Release 0.1.0 on separate machines](figures-0.1.0-scale.md)
 - [The contract at 0.2.0](figures-0.2.0-scale.md)
 - [Release 0.3.0 on separate machines](figures-0.3.0-scale.md)
+- [The runs on one machine that the manual of 0.7.0 stated](figures-0.7.0-one-machine.md)
 - [The runs at scale that the manual of 0.7.0 stated](figures-0.7.0-scale.md)
 - [The measurements of interfaces and operations that the manual of 0.7.0 stated](figures-0.7.0-operations.md)
 - [The campaigns of 0.2.0](simulation-campaigns.md)
