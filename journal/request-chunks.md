@@ -22,7 +22,7 @@ A member keeps one sample for each 15 s in which a record's table changed, for 1
 
 **Before the upgrade is finished,** writers keep the first format, whose times serve as serials, and pass the stamp on as release 0.6.0 did.
 A first plan dropped the stamp. A client of 0.7.0 would then have believed the differences between the times, and a step of the clocks would have expired requests.
-What remains in that period: a client of 0.7.0 still has its bugs, and times can fall at `settle` or `recover`, because they have no epoch.
+What remains in that period: a client of 0.7.0 still has its bugs, and times can fall at `settle` or `recover`, because they have no epoch (repetition-during-upgrade).
 
 **The price:** after a restart of nearly all members, or a restore, requests age from that moment. An equal FHIR create is refused for up to 15 more minutes.
 
