@@ -145,7 +145,7 @@ The table has each run's highest ratio of the four, for release 0.3.0. Round tri
 
 ## Hot records in release 0.4.0
 
-These are p99 in ms. The runs alternated with those of [the manual](../docs/performance.md#hot-records), which has the method.
+These are p99 in ms. The runs alternated with those of [the manual](figures-0.7.0-one-machine.md#hot-records), which has the method.
 
 | Scenario | Figure | Release 0.4.0 |
 |---|---|---|

@@ -90,7 +90,7 @@ behind a FIFO queue, only 32, 24 and 34% of the peak succeeded at twice the load
 A refused Prepare now leaves no ticket. A Store is exempt from the filter, and counts twice in its estimate. With four clients on three shared cores, the share rose from 58% to 90 and 87%,
 and one success in 12 is a write. Release 0.4.0 reached 98% there. The two changes were not timed apart.
 
-[At full size](../docs/performance.md#overload), one run in three still misses the target narrowly. The repair agent used 1.35 cores in that run, and at most 0.6 in the others.
+[At full size](figures-0.7.0-one-machine.md#overload), one run in three still misses the target narrowly. The repair agent used 1.35 cores in that run, and at most 0.6 in the others.
 
 Two of six runs of `fault-onset` missed their target at the kill, and the cause is unknown. Both were on one machine, and a small run did not reproduce them.
 The load process is nearly saturated at 70% of the closed loop's peak, so any brief extra cost builds a queue: one healthy second of another run had a read p99 of 293 ms.

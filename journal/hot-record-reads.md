@@ -15,7 +15,7 @@ go test -run '^$' -bench HotRecordModel -benchtime 2x ./internal/harness/simulat
 
 A workload takes seconds and repeats exactly. At the start it gave 49 ms for `hot-edits`, where real processes gave 53.
 Figures marked "model" come from one to six seeds of it. Its bursts report only the hot record's reads during the burst, so their p99 is stricter than the scenario's.
-[Performance](../docs/performance.md#hot-records) has the results on real processes.
+[Performance](figures-0.7.0-one-machine.md#hot-records) has the results on real processes.
 
 ## Bursts: two designs
 

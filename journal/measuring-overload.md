@@ -78,7 +78,7 @@ In the first run the references alone varied from 32 to 117 ms, so only `large-v
 
 ## The comparison of all behaviors
 
-At ef39347, one full run and three partial ones on a nearly idle machine: [Performance](../docs/performance.md#lying-servers). The partial ones repeated the behaviors that had looked worst.
+At ef39347, one full run and three partial ones on a nearly idle machine: [Performance](figures-0.7.0-one-machine.md#lying-servers). The partial ones repeated the behaviors that had looked worst.
 
 - The first reference of every run has a p99 of 43 to 54 ms for idle clients at 64 KB, and the later ones about 30. That flatters the first five behaviors in this column.
   Against the later reference alone, the second run of `stale` has 1.6 there, and the first 0.98.

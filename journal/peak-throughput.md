@@ -118,4 +118,4 @@ Now the allowance falls only as bytes are written, compaction starts half an all
 In 22 s of `peak` with 20,000 keys on ten cores, the highest read p99.9 of a second fell from 930 to 163 ms, and the write p99 from 287 to 104 ms.
 
 That was not the whole cause. With this fix alone, one run of `fault-onset` on ten cores had a ratio of 2.2 at the kill, and its median read rose from 27 to 42 ms. Two fifths of the plans then have a
-request that fails at once, and so no flat round, in a load process that is nearly saturated. With the longer batches one such run had 0.9. [The full-size runs](../docs/performance.md#a-fault-under-load) have both changes.
+request that fails at once, and so no flat round, in a load process that is nearly saturated. With the longer batches one such run had 0.9. [The full-size runs](figures-0.7.0-one-machine.md#a-fault-under-load) have both changes.

@@ -122,7 +122,7 @@ The first version lost a wakeup: `EPOLL_CTL_MOD` signals nothing if the socket i
 
 ## Overload
 
-At twice the peak of separate workstations, 120 to 134% of the peak succeeds, but only about a fifth of its writes ([figures](../docs/performance.md#overload)).
+At twice the peak of separate workstations, 120 to 134% of the peak succeeds, but only about a fifth of its writes ([figures](figures-0.7.0-one-machine.md#overload)).
 Those runs included the 4 ms group commits of the table above. Admission restrains only a dominant record or client, so an even load queues until requests expire.
 Half of the requests then move to TLS, because their clients have 32 outstanding.
 
@@ -155,4 +155,4 @@ On the TLS path, the profile of a scaled-down `peak` is flat too: 20% group comm
 Nothing here changed it measurably. Three alternated runs put its servers at about 71 µs per operation, against 55 for release 0.4.0. [A later analysis](peak-throughput.md) has the causes, and removed that difference.
 
 A value cache and a log with `O_DIRECT` were not built. Their prototypes saved 6% in `workstations`. With nine tenths of the log evicted, a request costs 1.6 times as much
-([figures](../docs/performance.md#one-server)), and a cache of the process's own would take that memory from the page cache, which already holds the values.
+([figures](figures-0.7.0-one-machine.md#one-server)), and a cache of the process's own would take that memory from the page cache, which already holds the values.

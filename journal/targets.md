@@ -96,7 +96,7 @@ Lines 1, 3 and 4 were run once more at f74c9fb with entries of 100 B, and the ra
 
 | Line | Figure |
 |---|---|
-| 2 | Met in [all four scenarios and both sizes of `SustainedPatches`](../docs/performance.md#hot-records), at 0.35 to 0.90 times the read p99 of 0.4.0. The bursts ran at 7752f4d2, and the patches at d3ff2e4f. `hot-edits` and `hot-mixed` ran at 0456144b. |
+| 2 | Met in [all four scenarios and both sizes of `SustainedPatches`](figures-0.7.0-one-machine.md#hot-records), at 0.35 to 0.90 times the read p99 of 0.4.0. The bursts ran at 7752f4d2, and the patches at d3ff2e4f. `hot-edits` and `hot-mixed` ran at 0456144b. |
 | 3 | Met at cde44df9, on ten cores. The write p99 of `edits` is 63 to 65 ms, against 227 to 240 in alternated runs. In 90 bursts each beside two faulty servers, 200 PATCHes through two gateways took at most 0.33 s, and 200 PUTs 0.27 s. **Concurrent Puts of an edited record have [2.2 to 2.5 times the p99 of 0.4.0](bugs/puts-of-an-edited-hot-record.md).** |
 | 4 | **511,000 of 1,000,000 seeds** [ran on the final code](last-checks-0.6.md). Four stall, and two are reported through faults of the checker. |
 | 5 | Met |
