@@ -52,6 +52,8 @@ Beside two members with `drop-reads` or `delay-gradually`, the read p99 on four 
 - **A round waited for a disk.** 64 callers got 5,100 of 12,000 possible reads a second from disks of 5 ms. A round now awaits only lookups without a value, and one run on four cores got 9,000.
 - **Reads that started again amplified a congestion.** At first they did so after six hedge delays, and a closed loop fell to half of the servers' capacity. A read now hedges once if over b members are late, and then waits for 1 s.
 - **A member that drops only Reads has normal round trips,** and let every round time out. After three of eight rounds it is not awaited for 2 s.
+- **A stalled read kept its slot, and so an outage counted as overload.** With 300 callers, a timeout of 500 ms and three servers paused four times, the deadline filter refused
+  most of the 19,639 reads that failed. The client of release 0.7.0 failed 154 and 614 in two runs. A read now releases its slot when an execution would retry, and its error names the silent members. One run then failed 191.
 - **The simulator hardly reached the path:** 323 reads in the seeds of its test. One seed in six now forces rounds on every client.
 
 ## What remains

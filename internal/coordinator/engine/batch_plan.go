@@ -23,6 +23,8 @@ type batchPlan struct {
 	// relied are the first q members. No read waits for the others, and so none for b slow liars.
 	relied         quorum.Set
 	wideHedgeDelay time.Duration
+	// stallDelay is the age at which an execution would have needed a retry.
+	stallDelay time.Duration
 	// handoffDelay is the age at which a read starts again as an execution.
 	handoffDelay time.Duration
 	isUsable     bool
@@ -78,6 +80,7 @@ func (b *readBatch) newPlan(now time.Duration, record wire.RecordID) *batchPlan 
 	p.wide = r.findFirstMembers(r.countMembersToAsk()) &^ plan.Excluded
 	p.relied = r.findAwaitedMembers(false)
 	p.wideHedgeDelay = e.planner.chooseHedgeDelay(&r, r.thresholds.WriteQuorum)
+	p.stallDelay = p.wideHedgeDelay + register.GetFirstRetryInterval(p.wideHedgeDelay)
 	p.handoffDelay = minRequestTimeout
 	if slices.ContainsFunc(p.members, func(s *server) bool { return s.peer.State() == rpc.LinkLossy }) {
 		p.handoffDelay = min(maxBatchRoundCount*p.wideHedgeDelay, rpc.StallTime) // Only an execution repeats datagrams.

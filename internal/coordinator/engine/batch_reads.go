@@ -59,6 +59,7 @@ type batchRead struct {
 	number     uint32
 	roundCount uint8
 	isNarrow   bool
+	isStalled  bool
 	priority   wire.Priority
 	// lastOutcome is 1 plus the index of an element of readBatch.outcomes, or 0.
 	lastOutcome int32
@@ -299,6 +300,10 @@ func (b *readBatch) advance(slot uint16) (isActive bool) {
 		b.recordResult(o, read)
 		return false
 	}
+	if !o.isStalled && b.now-o.startedAt >= o.plan.stallDelay {
+		o.isStalled = true
+		o.job.recordBatchStall(b.now, describeFailures(o.plan.members, o.tally.ListFailures(o.findLateMembers())))
+	}
 	isCollecting := o.roundCount > 1 || o.tally.GetReported().Len() < o.plan.group.Thresholds.WriteQuorum
 	switch {
 	case o.refusing.Len() > o.plan.group.Thresholds.Faults || b.now >= o.handoffAt || b.engine.isStopped.Load():
@@ -314,10 +319,13 @@ func (b *readBatch) advance(slot uint16) (isActive bool) {
 	return false
 }
 
+func (o *batchRead) findLateMembers() quorum.Set {
+	return o.outstanding | o.asked&^o.tally.GetReported()&^o.refusing
+}
+
 // mayHedge allows one hedge if a correct member is late. Further requests would only lengthen its queue.
 func (b *readBatch) mayHedge(o *batchRead) bool {
-	late := o.outstanding | o.asked&^o.tally.GetReported()&^o.refusing
-	isCongested := late.Len() > o.plan.group.Thresholds.Faults
+	isCongested := o.findLateMembers().Len() > o.plan.group.Thresholds.Faults
 	return (!isCongested || o.plan.wide&^o.asked != 0) && b.engine.retries.GetBalance(b.now) > 0
 }
 

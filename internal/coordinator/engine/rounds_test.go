@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -192,4 +193,85 @@ func TestMembersThatDropOnlySomeLookupsSoonDelayNoRound(t *testing.T) {
 		}
 	}
 	expectBetween(t, "the number of rounds that have timed out", slowCount, 1, maxRoundMissCount)
+}
+
+// The peers learn of an inspection from the replies that a round has held. It must not count as one that preceded the Store.
+func TestStoreInARoundKeepsTheInspectionsOfItsStart(t *testing.T) {
+	f := newRoundFixture(t)
+	inspection := wire.Inspection{OpeningID: 1, Number: 7}
+	f.alterAllLinks(func(_ *wire.Request, reply *wire.Reply) time.Duration {
+		reply.LatestInspection, reply.MissedByNumber = inspection, inspection.Number
+		if reply.Kind == wire.KindFetch {
+			return dropReply
+		}
+		return 0
+	})
+	options := &register.StoreOptions{Version: wire.Version{Counter: 100}}
+	store := f.startOperation(&testOperation{Operation: Operation{Store: options}}, time.Second)
+	f.startBatchRead()
+	requireEqual(t, "phase", f.scheduler.getPhase(), roundOpen)
+	requireErrors(t, f.waitFor(store), register.ErrOutcomeUnknown)
+}
+
+// countClosedLoopReads returns the number of reads that callerCount callers finish in a second.
+func (f *fixture) countClosedLoopReads(callerCount int) (readCount int) {
+	var startLoop func(record wire.RecordID)
+	startLoop = func(record wire.RecordID) {
+		f.startOperation(&testOperation{Operation: Operation{Record: record}, next: func() {
+			readCount++
+			startLoop(record)
+		}}, DefaultTimeout)
+	}
+	for number := range callerCount {
+		startLoop(newRecordID(number))
+	}
+	f.runFor(time.Second)
+	return readCount
+}
+
+func TestRoundsCostALoneClientLittleThroughput(t *testing.T) {
+	for _, serviceTime := range []time.Duration{100 * time.Microsecond, 300 * time.Microsecond} {
+		for _, callerCount := range []int{50, 128, 400} {
+			countReads := func(roundTimeout time.Duration) int {
+				limits := DefaultLimits
+				limits.RoundTimeout = roundTimeout // A negative one prevents rounds.
+				f := newFixture(t, limits)
+				for _, link := range f.links {
+					link.roundTrip = localRoundTrip
+				}
+				f.readAtIntervals(50, time.Second)
+				for _, link := range f.links {
+					link.serviceTime = serviceTime
+				}
+				return f.countClosedLoopReads(callerCount)
+			}
+			actual, reference := countReads(0), countReads(-1)
+			if actual < reference*9/10 {
+				t.Errorf("%d callers finished %d reads of %v, expected at least 90%% of the %d without rounds",
+					callerCount, actual, serviceTime, reference)
+			}
+		}
+	}
+}
+
+func TestStalledBatchReadsNameTheSilentMembersAndRefuseNoLaterCall(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	f := newRoundFixture(t)
+	f.alterAllLinks(dropEveryReply)
+	var reads []*testOperation
+	for number := range f.scheduler.limits.SlotCount {
+		reads = append(reads, f.startOperation(&testOperation{Operation: Operation{Record: newRecordID(number)}}, timeout))
+	}
+	f.runFor(timeout / 2)
+	expectBetween(t, "the number of reads in the batch", len(f.scheduler.batchReads.activeSlots), len(reads)-1, len(reads))
+	requireEqual(t, "number of free slots", f.scheduler.freeSlotCount, len(reads))
+	f.Cancel(&reads[0].Operation, context.Canceled)
+	for _, read := range reads {
+		if err := f.waitFor(read); err == nil || !strings.Contains(err.Error(), "servers failed: s4: ") {
+			t.Fatalf("error is %v, expected the name of s4, which every read has asked", err)
+		}
+	}
+	requireEqual(t, "end of the deadline filter", f.scheduler.deadlines.enabledUntil, 0)
+	f.runFor(minRequestTimeout + maxRoundTimeout)
+	f.requireReleased()
 }

@@ -84,6 +84,9 @@ func (t *Tally) needsRead() bool {
 // GetReported returns the members that have sent a usable page.
 func (t *Tally) GetReported() quorum.Set { return t.read.reported }
 
+// ListFailures returns the members whose last request has failed, or that are among unanswered.
+func (t *Tally) ListFailures(unanswered quorum.Set) []Failure { return t.read.listFailures(unanswered) }
+
 // FindShortfall follows a call of Decide that has returned nil. The result is valid until the next call of a method.
 func (t *Tally) FindShortfall() Shortfall {
 	r := &t.read
