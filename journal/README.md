@@ -144,6 +144,7 @@ An entry describes the code at the time of its decision. [The manual](../README.
 - [Watches, listings, and reads without a value](watch-and-listing.md)
 - [Latency of the gateway and the command line](command-latency.md)
 - [Rare cases that the manual omits](rare-cases.md)
+- [Rare cases of patients' identities](rare-import-identities.md)
 - [Rare cases of export and restore](rare-backup-cases.md)
 - [Rare cases of import's input](rare-import-input.md)
 - [Rare cases of import's conflicts and undo](rare-import-conflicts.md)
