@@ -9,6 +9,16 @@ charts again directly before they end a suspension. Any earlier, the new marks w
 later backup. The log has the keys because a scan can fail on an undecided record of another chart.
 
 A restore with a selection has no suspension, and a lost log has no second copy in the cluster. Those cases remain.
+A review found four more, and reproduced the first two on real processes:
+
+- A whole restore into another cluster that has one record has no suspension either. It exits with 0, and clients read
+  the chart. Closing it there could close that cluster's own chart with the same ID, so a fix should refuse instead.
+- `recover --accept-data-loss` marks the lost records of a closed chart. A later restore takes the marks for edits, keeps
+  them as unknown-history, and exits with 1 (closure-after-loss).
+- Only a restore that ends the suspension reads the log of the backup's cluster. After `--allow-incomplete`,
+  `recover --accept-data-loss` ends it instead, with the new cluster's empty log.
+- An undecided record of a closed chart, or an unreadable file of the log, keeps the partitions suspended
+  (closure-after-loss).
 
 **closed-write-outcome.** With 16 concurrent callers on four records of a closed chart, about a quarter of the refused
 calls got 504. Each named the closing, and none succeeded. The probable cause is that a write which has announced itself

@@ -17,4 +17,4 @@
 | `TestBindingsWithTheMarksOfAMergeHaveAFormatThatEarlierReleasesRefuse` | Deleted | The registry's format now locks out earlier importers. | It was not listed. Its check of a restored merge was lost, and is restored as `TestBackupKeepsTheMarksOfAMerge`. |
 | `TestSourceOfAnEarlierReleaseProvesOnlyWhatItHasRecorded`, `TestGroupExportWithoutPatientsProvesNoRemoval` | Deleted | They read the deleted proofs. | They were not listed. Justified; `coverage_conversion_test.go` and the model have their cases. |
 | The end-to-end tests in `removed_patient_test.go`, `search_without_patient_test.go` and `unmatched_search_test.go` | Five searches expect 409 in place of 200 or 404 | No export covers those lists. | They were not listed. Stricter for wrong answers, and the rule requires the refusals. |
-| `TestNoSequenceOfExportsGivesAShortCompleteList` | An export without a line of allergies sets no day for them if import cannot know its types | The model expected what no input shows; see [the diagnosis](../bugs/coverage-model-fails-some-seeds.md). | None: the second reader made this change. It is weaker for those exports. |
+| `TestNoSequenceOfExportsGivesAShortCompleteList` | An export without a line of allergies sets no day for them if import cannot know its types | The model expected what no input shows; see [the diagnosis](../bugs/coverage-model-fails-some-seeds.md). | Weaker, and justified. Without the change, seeds 1020 and 1411 demand the allergies of a source that has never exported one or named the type, and seed 1995 demands day 3 of a list that is exact for day 1, its last export of allergies. None is a false "complete", and the earlier exports still bind the list. The exception is slightly wider than the rule: import does count such an `--allow-gap` export while the source has no entry of the type. |

@@ -20,3 +20,4 @@ A new erasure is final, so no test can write its key again. `bulktest.UseUnsigne
 | `TestNoSequenceOfFaultsGivesAWrongChart` | Its client also tries to replace a chart's person. | Stricter | Stricter |
 | `TestErasureIsFinal` | It requires every correct server to hold the tombstone after `recover` only if that command has published a map. | `recover` writes only to the partitions that it handles. | Not listed by its author. The test is new in this release, and its checks of reads are unchanged. |
 | `TestRevertReturnsNoEntryOfAPatientWhoHasLeftTheChart` | Its write of a `Patient` without a name declares a correction. | The guard now refuses the removal of all identifying members too. | None: the second reader made this change. The expectations are unchanged. |
+| `TestRestoreOfAnEarlierBackupOpensNoClosedChart`, `TestAcceptedDataLossOpensNoClosedChart` | New, with the log of closed charts | lost-closure | Stricter, but the fix is partial. A whole restore into another cluster that has a record still opens the chart. The review found no way to destroy a value or to close another chart; [the diagnosis](../bugs/restore-loses-the-closing-of-a-chart.md) has what remains. |
