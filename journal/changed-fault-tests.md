@@ -766,3 +766,155 @@ No seed ends in an excused stall, and `settle` and `recover` get nothing from th
 | `TestClient/UnchangedValueIsNotTransferred` | It begins to count once the first listing's replies have ended (a653a0e9). | Accepted by reading, as strict: the limit and the value are the same, and the last reset precedes the second listing, so no byte of that listing or of the watch is discarded. The second listing now follows the first by at least 1 s, so an immediate repetition is no longer exercised. |
 
 Commit 422445de overwrote `stalled_seeds_test.go` by mistake, which removed `TestUndecidedRecordsAreReportedSoonDespiteASilentMember` and `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` from the run at b48a9f64. That file is again identical to the one of 451e203b.
+
+## Release 0.8.0: the divided archive
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| `TestStolenWorkstationIsListedAndReverted` | Its lists may have an `unconfirmed read` by the client that the two liars name. A confirmed one still fails the test. The audit of a key that is no FHIR list passes `--all-keys`. | While a third member is slow, two reports can be all that remains of a real read, so the archive [lists them as unconfirmed](divided-archive.md#reads-beside-a-missing-journal). `TestReadsAreCompleteWhileUpToBJournalsAreMissing` requires that a healthy group lists none. | Weaker: two liars may now add a labelled row beside a slow member. An audit without a gap beside a dead site needs that, and a forged confirmed read still fails. `--all-keys` follows the changed default, which the changelog states. |
+| `TestAuditListsAReadFromASingleServer` (an expected failure) | Only a confirmed read counts. | The read is listed as unconfirmed if it happens in the first seconds of the archive, so the result depended on the timing. | As strict. The bug stays open, and its control read must now be confirmed too. |
+| `TestAuditAddsNoReadToAChartThatDoesNotExist` | It passes `--all-keys`. | Only that flag reads records, so the test would otherwise check nothing. | As strict, because it runs the code that it ran before. |
+| `TestReadIsConfirmedOnceByMoreThanTheLiars` | Each expiry of the votes advances the test's clock by the period between two expiries. | Confirmed reads now expire by their age, and not by the number of calls. | As strict. It has the same reports, expiries and expectations. |
+| `TestCallsThatKeepAValueExcludeUnfinishedWrites` | `fleet publish` must fence a record that it keeps after an interrupted publication, and must not write it otherwise. Before, it had to fence it after any Prepare. | A publication now [writes only what has changed](fleet-receipts.md). Only a publication can leave an unfinished write of a host's record, and it removes the host's receipt first. | Weaker for a write that no publication made, which servers refuse for reserved records. Before `finish-upgrade`, a breached client's unfinished write is no longer fenced; the next publication repairs its result. Stricter for an unchanged publication. |
+
+The other changes to the archive's earlier tests only follow renamed functions. [erasure.md](erasure.md) lists those that concern erasures and clocks.
+
+## Release 0.8.0: the client's rounds and plans
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| `TestProvenLiarIsNoLongerAsked` | The liar gets three requests instead of two. | It is a spare provider, so the first read asks it for the value in a Fetch and not in the Read. It still gets no request after the proof. | As strict. The count is still exact, and the further request precedes the proof. |
+| `TestSeedsOfACampaignMakeProgress` | Deleted. The known issue stays. | It expected two seeds to stall, and any change of a client's requests gives them other schedules. | **Weaker.** The open bug has no expected-failure test now, and its row has a †. Both seeds pass, so the test cannot be restored. It only recorded a failure, and protected no promise. |
+| The five tests of the flat first round | Replaced by those of `rounds_test.go`: the count of requests, a forger, a hedge, a cancellation, and the inspections at the start. The cancellation's error no longer names the silent member. | Their mechanism is deleted. A batched read has no execution from which to take that name. | **Was weaker twice, and is restored.** The test of inspections had become one of a read, so `TestStoreInARoundKeepsTheInspectionsOfItsStart` covers the Store again. The missing name broke a promise of `ErrUnavailable`: a read that has stalled in a batch now names the silent members, and a test requires it. One that is canceled before a retry would be due still names none. |
+| `TestOnlyASaturatedClientDelaysItsBatches`, the tests of the foreign delay | Replaced by `TestUnsaturatedOrDistantClientHasNoRounds` and `TestSlowMembersDelayNoRound`. | Rounds have replaced the batch delay. | As strict for who has rounds. The bound on a lone client's throughput had no replacement. `TestRoundsCostALoneClientLittleThroughput` restores it with the same six loads and limit of 90%. Rounds reach 91 to 105%. |
+
+## Tests that the coverage of lists has changed
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| `TestNoSequenceOfExportsGivesAFalseEmptyAnswer`, `TestNoDepartureFromAGroupGivesAFalseEmptyAnswer` | Replaced by `TestNoSequenceOfExportsGivesAShortCompleteList` | They called the deleted proofs, and saw only empty lists. The new model checks each entry on both read paths after every write. | Stricter for short lists. It misses an emptied record of a type that no source exports, which `undone_coverage_test.go` now checks. |
+| The tests of proofs in `empty_answer_model_test.go`, `membership_evidence_test.go` and `chart_without_patient_test.go` | Replaced by that model, `TestThirtyNightsNeedNoOperator` and `short_lists_test.go` | Their mechanism is deleted. | Weaker, mostly justified by the deleted proofs. `TestRunningImportKeepsTheAnswersOfEarlierPatients` and `TestEmptyTypeHoldsForLaterPatients` tested promises that remain, and are restored. |
+| Every test of package `fhirimport` that uses `newImport`, and of package `backup` that uses `importLines` | Files without a request are a whole server's changes since 1970 | Otherwise all their lists would be unknown, and the models would skip their checks. | As strict: without it the checks would be skipped. Files without a request are now tested only where a test calls `omitRequest`. |
+| `TestNoSequenceOfFaultsGivesAWrongChart` | An empty list counts as an answer only if the FHIR API's own check serves it | The model had omitted that check. | Weaker. It hides that a record read serves the empty list of a chart without a verdict; see vacated-list. The erased case is stricter. |
+| The tests of joins and returns | They expect the mark without an `out-of-date` conflict, and increments of a `Group` have a roster | A join needs no operator now. | As strict. Each still requires the mark. |
+| `TestMarkOfARemovedPatientsListEnds`, `TestRepeatedRemovalOfAnEditedPatientEndsTheMark`, `TestEveryStatedLinkMarksBothChartsUntilItIsResolved`, `TestListThatHasLostItsImportedEntriesIsNoAnswer` | An omitted patient's list stays incomplete, in the first and third until `unbind` | No resolution or write grants coverage. | Stricter: they expect a mark where they expected none. |
+| `TestBindingHistories`, "a chart takes no second patient of one source" | With kills, the blocked patient's cause may also be `unproven` | One more write of a shard makes the last attempt a repetition, which finds the chart's new person. The patient is blocked either way. | Slightly weaker, in the cause's label only. Justified. |
+| `TestSourcesAreKilledAndImportAgainBesideEdits`, the end-to-end tests of departures and erasures, and `chart_load.py` | `--complete` or a request in place of `--allow-gap` | Their clients read the lists, which `--allow-gap` no longer covers. | As strict. The values and faults are the same. |
+| `TestReleasedChartsKeepTheirIDsAndLedgers` | After an undo, the lists of release 0.6.0 are read with `--allow-incomplete` | That ledger proves no coverage. The values are compared as before. | As strict. It also requires the refusal. |
+| `TestRollingUpgradeIsLinearizable` | It runs `import convert`, and then expects the same values with `ErrIncomplete` for the two lists imported without a manifest | The upgrade has that step. | As strict for values. The error is the documented result of the conversion. |
+| The end-to-end test in `fixed_person_test.go` | `--complete` in place of `--allow-gap` | It reads the lists. | As strict. |
+| `TestFHIRResourceThatPatientsShareIsNotAbsent` | Replaced by the tests in `fhirapi/other_charts_test.go` | The rule now holds for every resource that a chart does not remember removing. | As strict for the rule. The case of an unavailable `Patient` has no successor, because a covered list needs no second read. |
+| `TestBindingsWithTheMarksOfAMergeHaveAFormatThatEarlierReleasesRefuse` | Deleted | The registry's format now locks out earlier importers. | It was not listed. Its check of a restored merge was lost, and is restored as `TestBackupKeepsTheMarksOfAMerge`. |
+| `TestSourceOfAnEarlierReleaseProvesOnlyWhatItHasRecorded`, `TestGroupExportWithoutPatientsProvesNoRemoval` | Deleted | They read the deleted proofs. | They were not listed. Justified; `coverage_conversion_test.go` and the model have their cases. |
+| The end-to-end tests in `removed_patient_test.go`, `search_without_patient_test.go` and `unmatched_search_test.go` | Five searches expect 409 in place of 200 or 404 | No export covers those lists. | They were not listed. Stricter for wrong answers, and the rule requires the refusals. |
+| `TestNoSequenceOfExportsGivesAShortCompleteList` | An export without a line of allergies sets no day for them if import cannot know its types | The model expected what no input shows; see [the diagnosis](bugs/coverage-model-fails-some-seeds.md). | Weaker, and justified. Without the change, seeds 1020 and 1411 demand the allergies of a source that has never exported one or named the type, and seed 1995 demands day 3 of a list that is exact for day 1, its last export of allergies. None is a false "complete", and the earlier exports still bind the list. The exception is slightly wider than the rule: import does count such an `--allow-gap` export while the source has no entry of the type. |
+
+## Release 0.8.0: final erasures
+
+A new erasure is final, so no test can write its key again. `bulktest.UseUnsignedTombstones` makes an erasure store what release 0.7.0 did.
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| The tests of `fhirimport` that use `newNoteCluster` or `newUnsignedErasureFixture`, those of `erase_log_test.go`, and `TestErasedPatientNamesEveryList` | They erase with unsigned tombstones. Their steps and expectations are unchanged. | They are about writes after an erasure, which only stored data can still have. `erase_final_test.go` has the signed cases. | As strict for the stored erasures of earlier releases. The fixture uses this release's code with an ordinary tombstone, so only test/durability has what 0.7.0 really stored. |
+| `TestNoSequenceOfCommandsReturnsAnErasedValue` | Even seeds sign their erasures, and add a failed write that `settle` has chosen. Odd seeds are unchanged. It has twice the seeds. | Both kinds of erasure exist. | As strict, but the unsigned model now has the 60 odd seeds below 120 instead of the first 60. |
+| `TestNoRestoreReturnsAnErasedChart` | It runs with both kinds. | The same | Stricter |
+| `TestArchiveThatHasMissedAnErasureServesNoErasedValue`, `TestNoSequenceOfErasuresAndOldVolumesServesAnErasedValue`, `TestRecoverWithAnOlderLogOfErasuresDeletesNoNewValue`, `TestRepetitionAdoptsAnErasureThatPrecedesEveryValue`, `TestVolumeThatHasMissedARepetitionIsOutdated`, `TestErasureKeepsTheNewHistoryOfAnotherPendingKey` | They erase with unsigned tombstones, and are otherwise unchanged. | They write the erased key again. | As strict for earlier erasures. The sequence of old volumes has no variant with signed tombstones; two single cases cover those. |
+| `TestRecoverRepeatsErasuresBeforeItAdmitsClients` | Its last write must fail with `ErrErased`, instead of surviving a second `recover`. | The erasure is final. | As strict for the new rule. It no longer checks that a new value survives `recover`; `TestErasureIsRepeatedAfterARecoveryButKeepsLaterWrites` does. |
+| `TestModifiedClientReadsNoErasedValueFromAnOutdatedArchive`, `TestArchivesDestroyAChosenUndoLogOfAnErasedPatient` | They are no longer expected to fail. | Fixed | Stricter. The second passes only with signed tombstones; the known issues list what remains for earlier erasures. |
+| `TestImportThatPausesDuringAnErasureWritesNoErasedList` | The paused import may also stop with `ErrErased`. | The servers now refuse its write. Its repetition must still succeed. | It accepts one more error. Justified: that error is the refusal, and the check of the lists is unchanged. |
+| The tests of `revert_persons_test.go` | Their writes of another person declare a correction. | The client refuses those otherwise. | As strict |
+| `TestMissingImportedListIsNoEmptyResult`, `TestListThatHasLostItsImportedEntriesIsNoAnswer` | A `Patient` after a deletion is a declared correction, and one in an erased chart is refused. | The guard, and final erasures | As strict for the new rule. The 409 of a list beside a new `Patient` in an earlier release's erased chart has lost its check through the gateway here. |
+| `TestChangeResumedAfterItsClosingEpochNeedsAChoiceForTheRemovedSite` | It is no longer expected to fail. Its closing map names the site. | Fixed | Stricter. The test itself names the site in the map; `TestRemovedSiteLosesAccess` checks that the command does. |
+| `TestClientCannotOverwriteTheFleetUpdateOfAnotherHost`, `TestCallsThatKeepAValueExcludeUnfinishedWrites` | The first is no longer expected to fail. In both, the administrator prepares the ballot of the host's record. | A client may no longer prepare it. | Stricter: the Store must also fail. |
+| `TestRestoreTakesNoFailedWriteOfAFastClockForALaterOne` | The liar's case is no longer expected to fail. It has five further cases. | Fixed | Stricter, but the liar's case passes only with the ballots that `recover` has saved in the same directory. The known issues list the rest as s1ops-11. |
+| `TestSlowServerClocksDoNotMisdateAVersionWhileTheArchiveIsStopped` | It is now `TestWrongServerClocks…`, with up to ten wrong clocks, and is no longer expected to fail. | Fixed | Stricter. The case of three slow clocks keeps its former input. |
+| `TestNoSequenceOfFaultsGivesAWrongChart` | Its client also tries to replace a chart's person. | Stricter | Stricter |
+| `TestErasureIsFinal` | It requires every correct server to hold the tombstone after `recover` only if that command has published a map. | `recover` writes only to the partitions that it handles. | Not listed by its author. The test is new in this release, and its checks of reads are unchanged. |
+| `TestRevertReturnsNoEntryOfAPatientWhoHasLeftTheChart` | Its write of a `Patient` without a name declares a correction. | The guard now refuses the removal of all identifying members too. | None: the second reader made this change. The expectations are unchanged. |
+| `TestRestoreOfAnEarlierBackupOpensNoClosedChart`, `TestAcceptedDataLossOpensNoClosedChart` | New, with the log of closed charts | lost-closure | Stricter, but the fix is partial. A whole restore into another cluster that has a record still opens the chart. The review found no way to destroy a value or to close another chart; [the diagnosis](bugs/restore-loses-the-closing-of-a-chart.md) has what remains. |
+
+## Release 0.8.0: the queue of a hot record
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| `TestPutsOfAnEditedHotRecordTakeTwoRoundTrips` (an expected failure, hot-1) | It is now the plain test `TestPutsOfAnEditedHotRecordTakeAtMostTwiceTheirLimit`, with a limit of 140 ms instead of 70 ms. | The target is now twice the network's limit. A Put of an edited record needs a base, so it cannot share a ballot. | Weaker in its limit, which is the stated target. The test never passed at 70 ms, so this is the first limit that binds. Release 0.4.0 needed 61 ms, and that regression remains. |
+| `TestBurstOfPlainWritesCostsAReadLittle` | The limit of the writes' p99 is 140 ms instead of 200 ms. | The same target | Stricter |
+| `TestOneWriterOfABurstInEachRoundTripStoresAtOnce`, `TestStoreDelayLeavesMostOfTheDeadline` | They expect two writers in a round trip, and delays of at most 2.8 round trips. | They test the constants of the pacing, which have changed. | As strict: the ranges are as narrow around the new constants. |
+| The simulator's check of outcomes | `ErrQueueFull` is accepted in any seed in which over 32 calls have asked for a ticket of the record. Before, only in two kinds of run. | The product now refuses a pile of writers that has waited for 5 s, which faults can cause in any seed. The refusal must still have no effect. | Weaker. The new refusal justifies an exception, but this one counts every call of the run that has ever asked for a ticket, and not those that wait. After 32 tickets the simulator therefore misses a refusal by a short queue, which only the queue's own tests cover. It still checks that a refused call has no effect. |
+
+No unlisted test of the queue is weaker. `TestRandomRequestsLeakNothing` has more actions and checks.
+
+## Release 0.8.0: unordered disks and the vote on maps
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| `TestStaleReleasedFileLeavesCurrentDisksInService` (without a second agent), `…BesideAMissingMember`, `…BesideAnOldDisk`, `…InSeveralGroups`, `TestKnownDirectoriesOutvoteAHigherTerm` (now `TestHigherTermOfALiarMarksNoUnorderedDisk`) | They require that the disks are reported and not marked, and that they serve after `accept_unordered_disks`. Before, they required service without it. | [The vote was deleted](directory-order.md#the-vote-was-deleted). This is a deliberate loss of availability. | Weaker in availability: the current disks need an operator's confirmation. The deleted mechanism justifies that, and the manual states it. The tests newly require the report, and that no disk is marked. |
+| `TestReleasedFileShowsLateSnapshotsInSeveralGroups` | Requires that no snapshot becomes active, not that one becomes incomplete | The agent no longer marks such a disk. | As strict for safety, because no snapshot may ever have an active partition. Weaker for progress, because nothing requires a refill. The deleted mechanism justifies that. |
+| `TestStaleReleasedFileLeavesCurrentDisksInServiceBesideAHigherTerm` | Deleted. It was an expected failure. | It required service without the confirmation. `TestConfirmationActivatesDisputedDirectories` has the same faults. | Justified. The other test has the same faults, and it asserts more. |
+| `TestReleasedFileShowsSnapshotsOfReplacedDisksBesideAFalseSupporter`, `…AfterTheAgentsRestart` | No longer expected failures | Fixed | Stricter. The bodies are unchanged. |
+| `TestConcurrentSignaturesStopNoWrite` | No longer an expected failure | Fixed by [the vote](map-vote.md) | Stricter. The body is unchanged. |
+| The simulated administrator (`startChange`) | Repeats `Apply` after `ErrConflict`, if an earlier change has run | The sites may have decided a step of a killed run, which the next run learns only in its own vote. The runbook says to run the command again. | Slightly weaker: after the first change of a run, no `ErrConflict` is a violation, even a needless one. The vote justifies a repetition, and the change must still finish. |
+| The simulated administrator, while every voter lies (added by the second reader) | `ErrFork` and `ErrConflict` are no violations | Those seeds force forks. | As strict. It applies only to the new seeds with `controlsAllVotes`, which still check every answer. |
+| `TestBucketsServeTheAgentsOfThePreviousRelease` (added by the second reader) | Deleted | The buckets served only agents older than release 0.7.0, and were deleted. | Justified by the deleted mechanism |
+| `TestContendingEditsBesideFaultsBlockNoReads` (added by the second reader) | Unchanged, but the agents' interval of 15 s was chosen because the test failed with 10 s | See [the cause](map-vote.md#a-constant-that-was-chosen-to-pass-a-test). | Not acceptable: that is the same as changing the seed. The main cause is now fixed, and the rest is a known issue. |
+
+## Release 0.8.0: overload control for the whole fleet
+
+[The decision](fleet-overload-control.md) has the reasons and the numbers.
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| `TestTransportChecksACorrectMemberAmongStoppedOnes` | **Weaker** in its case of blocked datagrams: writes may fail for 30 s before the limit of 8 s applies. The case of a lost cookie key is unchanged. | To a client, two stopped members and one behind a new firewall look exactly like a third of the sites being silent. The requirement of under one dial per 1,000 calls in that state excludes the old limit. `TestFleetSparesTheServersBesideSilentSites` checks it. A firewall in front of all servers keeps its limits. | **Weaker, and a regression.** The limit on dials justifies it only in part, because a blocked workstation must also find TLS within the deadline. With three of ten real servers blocked, 304 writes failed over 38 s, and none on release 0.7.0. The product fails the old test, so it is not restored. `TestRunningClientFindsAPartialFirewallWithinTheDeadline` is the expected failure of partial-firewall. |
+| `TestCheckOfASilentServerDoesNotDelayTheFirstDialOfAnOutage` | Deleted | Its precondition, a dial to one silent server within 3 s, no longer occurs, and the exemption that it tested is deleted. `TestTransportDoesNotCheckAKnownStoppedServerForANewFirewall` still checks the outcome. | Justified by the deleted mechanism. The remaining test checks a read's duration instead of the dial counts. |
+| `TestOverloadedServersCompleteWritesAndAnswerReadsQuickly` | Replaced by `TestFleetKeepsItsGoodputInASurge` | It tested the deleted congestion window, with one client. The replacement has 5,000, the same multiples, and stricter limits on goodput and latency. | Stricter once a surge has lasted for 4 s. **Weaker** in that nothing checks a hot record's reads in an overload, or an overload before `cluster finish-upgrade`, which nothing controls now (upgrade-overload). |
+| `TestCongestionFailsNoCallOfAClosedLoop` | Replaced by `TestShedderLeavesFewClientsToTheirOwnLimits` and `TestFleetLosesNoCallNearItsCapacityBesideBusyLiars` | It modelled one client's share of servers that a fleet overloads. That client's excess calls are now refused within 1 s by design, and no longer wait. | **Weaker**, as the design intends: a closed loop's calls can now fail beside a fleet's overload. The first replacement checks only the controller, and the second stays below the capacity. |
+| `TestOnlyOverBSlowMembersLimitAClient` | Replaced by `TestRefusalsOfBMembersFailNoCall` | The same rule for the new mechanism | As strict for b members. It has only reads; the fleet's test with busy liars has edits too. |
+| `TestLongerRouteFailsNoCall`, `TestLongerRouteWithholdsNoNeededSlot` | Their liars no longer report a backlog. | The field is deleted. | Justified by the deleted field. The limits are unchanged. |
+| `TestLongQueuesReduceTheJobsInFlight` | 200 callers instead of 600 | Slots are now always withheld for at most 100 ms, because no server confirms a backlog. | **Weaker**: 600 callers are no longer checked, nor is the limit of 512 jobs reached. The deleted backlog reports justify the first. |
+| The tests of `backlogMeter` | Deleted with it | | Justified by the deleted mechanism. |
+| The simulator's check of failed conditional writes | A script may allow refusals. No seed does. | Seeds have at most b servers with the new lie `claim-busy`, so a refused call still fails them. | As strict for the seeds. The fleet's scripts allow refusals, and limit the share of failed calls instead. |
+
+### Limits of the new tests that were loosened
+
+The second reader found these in the history of `fleet_overload_test.go` and the fleet's scenarios. They had not been recorded.
+
+| Test | Change | Verdict of a model-run second reader |
+|---|---|---|
+| `TestFleetRecoversFromOverloadedLinks` | The goodput's limit fell from 35% to 30% and then 20% behind a queue of 30 ms, and from 65% to 50% and then 20% behind one of 2 s. | **Weaker, to fit the product.** The first is restored. The product misses the second, with 38 to 51% in five seeds (link-overload). |
+| Every test with `runSurge` | The unchecked onset grew from 1 s to 3 s and then 4 s, and the checked period shrank from 4 s to 2 s. The scenarios `fleet-overload` and `fleet-overload-links` got an unchecked onset of 4 s. | **Weaker, to fit the product**, and not restored (surge-onset). In the omitted 3 s, the simulated read p99 is 1.7 s at twice the capacity and 5.9 s at five times, against limits of 0.2 and 0.4 s. The p99 of a refusal is 2.3 and 1.7 s, against 1 s. |
+| Every test with `expectRecovery` | The read p99 after a surge could be twice the healthy one, or 50 to 60 ms, and then 100 ms. | **Weaker.** It is restored for processors and disks. Links miss it in two of five seeds. |
+| `limitProcessors` | A request costs 1.5 ms instead of 1.6 ms, for the same nominal capacity. | **Weaker**: the servers have about 6% more capacity. |
+| `newFleetScript` | The clients idle for 10 s before the load. | **Weaker**: the limit on dials no longer covers new processes, which dial every silent server. |
+
+`TestFleetRecoversFromOverloadedLinks` passes with its seed, but its case of 2 s fails with two of the next four, in which 22% and 8% of the calls fail in the third second after the surge.
+Any change of the simulator's schedule can therefore make it fail. The fault is the product's.
+
+## Release 0.8.0: request IDs
+
+[The design](request-chunks.md) deleted stamps, offsets, cutoffs and abbreviated tables.
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| In `requesttable`: `clock_test.go`, `dropped_stamp_test.go`, `early_readings_test.go`, `restarted_members_test.go`, `slow_members_test.go`, `unstamped_test.go`. In `proposer`: `TestWritersClockNeitherDatesNorExpiresRequests`, `TestTableFromTheFutureIsRedatedEvenIfItIsFull`, `TestRefusalByATagStoresItsStamp` | Replaced by `TestNoCopyAppliesTwiceWithinTheRetention`, which has four negative controls. It also requires that tags expire whatever the clocks show. | They tested the deleted mechanism. The model includes the schedules of s4core-2 and restart-step, which were expected failures. | As strict for this release's writers, and the model has five controls by now. Weaker for a mixed cluster: it stores the first format, but has no writer that expires requests as 0.7.0 does, which the cases of `clock_test.go` had. No test now combines such a writer with wrong clocks. |
+| `TestRestartDoesNotRenew…`, `TestTagStaysExpiredAfterOtherWritesAndRestarts`, `TestRestoreDoesNotRenewTheRefusalOfASecondMove`, and the expired cases of `TestMoveRefusesRequestsOnlyWhileACopyCanArrive` | Deleted. **Weaker on purpose:** a tag or a wildcard that no writer has expired lasts for 15 minutes after a restart or a restore. | Only wall clocks could end it earlier, which caused restart-step and listed-3. | Weaker, and justified: the design forbids expiry by wall clocks. It costs refusals, not answers, and the manual states it. |
+| `slow_writer_move_test.go`, `TestMoveToAClusterWithFastClocksRefusesACopy` | Replaced by `TestMoveRefusesUnanchoredRequestsForOneRetention`, without an expected failure | s3write-3 and listed-3 are fixed. | Stricter: two expected failures now pass. |
+| `TestMembersThatHaveNotCommittedTheBaseAreEarly` | Replaced by `TestOnlyVouchedReportsExpireRequests` | A report has no moment any more. | As strict. The new test also checks the vote of b+1. |
+| Four tests of times in `settle_table_test.go` | Replaced by `TestEveryRequestOfASettledTableAgesFromTheSettlement` | `settle` reads no time of a candidate. | As strict. It keeps the forged serials and the overflow of the entries. The cases of clocks have no mechanism left. |
+| `TestOutcomeOfAnUnanchoredRequestOutlastsItsEntry`, `TestUnknownRequestsAreMergedByTime` | The model covers the first. The second is deleted. | Restored requests have no times. | The model checks only that no copy applies twice. `TestEvictedRequestKeepsItsOutcome` checks the outcome, so nothing is lost. The deletion is justified. |
+| `TestRecordAcceptsARequestIDAfterManyOthers`, an expected failure | Replaced by `TestWriteCostIsIndependentOfTheNumberOfRequestIDs`, which stores ten times the table's limit | Chunks | Stricter in its assertions. It lowers the table's limit to 500 IDs, so only a benchmark exceeds the real 130,000. |
+| The tests of abbreviated tables | Deleted | So is the mechanism. | Justified |
+| The simulator with `--small-tables` | Two thirds of the seeds store chunks. Liars claim every serial and falsify searches. The check of descent also covers chunks and serials, and lets a chunk replace a settled one with a lower ETag. | New mechanism | Stricter, apart from the exception for the ETag, which applies only to chunks. No seed settles a chunk, and no simulated record has an ID like a chunk's, which hid [a loss](bugs/settle-takes-a-record-for-a-chunks-neighbor.md). |
+| The same, in the seeds with contention outside the queue | A refusal by a full queue is no violation. | These seeds disable the queue for seconds under bursts, and now add a round to most writes. Seed 56 then had 32 writers that had waited 2 s, which the queue must refuse. | Weaker. A wider exception has replaced this one. |
+| `TestRepeatedWriteIsRecognizedByItsRequestID` | It fills the table with 1,024 writes that expect one ETag, and requires the first result after a burst of others. | Those others now move to chunks, and evict no entry. | As strict: it still ends with the 504 of an evicted entry. |
+
+Unlisted, and as strict: `TestStoredFormatIsUnchanged` is now `TestFirstFormatIsUnchanged` with the same bytes, and `TestRequestIDWithoutAStampOutlastsAStepOfAllClocks` has only a new name.
+
+## Release 0.8.0: the upgrade
+
+| Test | Change | Why | Verdict of a model-run second reader |
+|---|---|---|---|
+| `TestRollingUpgradeIsLinearizable` | It starts at release 0.7.0 instead of 0.4.0, and replaces the test that started at 0.6.0. It keeps their load and faults, and `finish-upgrade` takes the position of `delete-registers`. | A rolling upgrade is supported only from the previous release. The data of the others still opens in its own tests. | As strict for the supported path, and it adds the refusal of an early `finish-upgrade`. It has lost the check of release 0.4.0's interrupted proposal, which `conditional_test.go` still opens. No test upgrades from 0.4.0, 0.5.0 or 0.6.0 under load any more. |
+| `TestReleasedRequestIsNotRepeatedInBallots` | Renamed to `TestReleasedConditionalRequestIsNotRepeatedInBallots`. It expects the result of a new request, as after 15 minutes, and an unchanged record instead of the earlier success, and has lost its unconditional case. | Clients no longer read the auxiliary registers. The upgrade step stops the writers of 0.4.0 for 15 minutes, which is how long a request ID is promised to count. | Weaker: an unconditional request of 0.4.0 that is repeated after the upgrade now applies twice. The deleted mechanism justifies that only for an operator who stops the writers, as the runbook says; no command checks it. |
+| `TestReleasedLogsShowEveryRequestThatMayHaveTakenEffect`, `TestTruncatedLogIsAnError` | Deleted with the code that read those logs. | The same | Justified: the code is gone. `TestFenceHasTheBytesOfTheRelease` has moved unchanged. |
+| `.ci/run` | Its untimed steps run concurrently, and it executes the mutation `announcement-needs-one-sender` in place of `query-ignores-counters`. | The time limit. The former mutation is deleted. | As strict. Every step remains, and the race detector has the same packages under their new paths. With stub steps, a failure inside a loop or before a step's last command made `run_concurrently` end the script with status 1. The new mutation is caught by seed 15 and by its unit test, but it concerns batches, not a ballot's counters. |
+| `scenarios/contract-whole.toml` | A comment names `scripts/contract-machine` in place of `docs/scale.md`. | The steps have moved there. | As strict. No setting has changed. |

@@ -108,7 +108,7 @@ These are single runs with real processes, on six cores of a machine with a load
 | 1,500 clients offer 3,000 calls/s for 20 s to twelve servers on one core. | After the onset, 1,459 succeeded a second, with a read p99 of 195 ms, and refusals took 344 ms. In the first 4 s those p99s were **6.9 s and 4.6 s** (surge-onset). All was normal 3 s afterwards. |
 | The same with 7,400 calls/s | **276 succeeded a second**, with p99s of 10 s (overload-collapse). The load's dispatch lag had a p99 of 1.5 s. All was normal 3 s afterwards. `status` always succeeded within 2 s, and the agent named no suspect. |
 
-[The second reader's verdicts](changed-fault-tests/overload.md) have further figures for link-overload and upgrade-overload.
+[The second reader's verdicts](changed-fault-tests.md) have further figures for link-overload and upgrade-overload.
 
 ## What remains
 

@@ -50,3 +50,14 @@ In the last two runs the dispatch lag's p99 was at most 107 ms, so the load proc
 
 The cause is not traced. The simulator predicts full goodput, so it lacks a cost. Two candidates are the retries of a surge's first seconds, and refusals that cost more than the simulator assumes.
 A third is that 25,000 workstations miss the server's cache of sessions, so each admitted request opens a cookie and expands two keys.
+
+Three single runs at commit e2e5ccc2, with lower rates, point to a fourth: **dials**. The host withheld CPU time from them, and the first two dispatched their calls late.
+
+| Workstations; `peak` | Dials | Retransmissions | Dispatch lag's p99 | Failed operations |
+|---|---|---|---|---|
+| 25,000; 1,800 | 59,927 | 520,012 | 5.3 s | 157,662 |
+| 25,000; 1,200 | 70,518 | 508,425 | 0.9 s | 89,063 |
+| 5,000; 1,800 | 21 | 96,394 | 2 ms | 139,251 |
+
+A workstation that gets no reply at all suspects a firewall, and dials. A server drops silently what has waited for 250 ms, and its limit on handshakes exempts the agents' address, which all clients share on one machine.
+The next run should give the clients another address, and count their dials by the rule that allowed each.
